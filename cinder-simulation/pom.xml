@@ -1,0 +1,37 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.cinder</groupId>
+    <artifactId>cinder</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>cinder-simulation</artifactId>
+  <description>A whole cluster on one thread, with seeded faults.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cinder</groupId>
+      <artifactId>cinder-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinder</groupId>
+      <artifactId>cinder-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinder</groupId>
+      <artifactId>cinder-load</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinder</groupId>
+      <artifactId>cinder-query</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
