@@ -1,0 +1,4 @@
+package io.cinder.core.id;
+
+/// A hash of a load's payload and of the options that determine its rows. It tells a retry from a label conflict.
+public record Fingerprint(int algorithmVersion, long highBits, long lowBits) {}

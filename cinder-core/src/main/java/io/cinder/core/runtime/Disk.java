@@ -1,0 +1,36 @@
+package io.cinder.core.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/// The data directory of a process. Thread-safe. Every call blocks, so it belongs in a [Workers] task or in start-up.
+///
+/// Paths are relative and use `/`; the empty path is the root. A creation, rename or deletion survives power loss
+/// only after [#syncDirectory] on its parent.
+public interface Disk {
+    /// Creates an empty file, and fails if `path` exists.
+    DiskFile createFile(String path) throws IOException;
+
+    /// Opens an existing file for reading and writing.
+    DiskFile openFile(String path) throws IOException;
+
+    boolean exists(String path) throws IOException;
+
+    /// Creates a directory and its missing parents, durably.
+    void createDirectories(String path) throws IOException;
+
+    /// Returns the sorted names of the entries of a directory.
+    List<String> listDirectory(String path) throws IOException;
+
+    /// Atomically moves a file, replacing any file at `targetPath`.
+    void renameFile(String sourcePath, String targetPath) throws IOException;
+
+    /// Deletes a file or an empty directory, if it exists. Open handles stay readable.
+    void delete(String path) throws IOException;
+
+    void syncDirectory(String path) throws IOException;
+
+    long getUsableBytes() throws IOException;
+
+    long getCapacityBytes() throws IOException;
+}

@@ -1,0 +1,21 @@
+package io.cinder.core.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/// An open file of a [Disk]. Thread-safe; every call blocks.
+public interface DiskFile extends Closeable {
+    /// Fills `target`, or throws `EOFException`.
+    void readFully(long position, ByteBuffer target) throws IOException;
+
+    /// Writes all of `source`. Until [#sync], power loss may keep any part of it.
+    void writeFully(long position, ByteBuffer source) throws IOException;
+
+    /// Makes the contents and the size durable.
+    void sync() throws IOException;
+
+    void truncate(long sizeBytes) throws IOException;
+
+    long getSizeBytes() throws IOException;
+}

@@ -1,0 +1,35 @@
+package io.cinder.core.runtime;
+
+import io.cinder.core.error.CinderException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Ends chains of futures without losing exceptions.
+public final class Futures {
+    private Futures() {}
+
+    /// Calls `onSuccess` or `onFailure` on the thread that completes `future`.
+    ///
+    /// `whenComplete` would store an exception from a callback in a future that nobody reads. This rethrows it on
+    /// the event loop, where it stops the process like any other invariant violation.
+    public static <T extends @Nullable Object> void addCallback(
+            CompletableFuture<T> future,
+            Scheduler scheduler,
+            Consumer<T> onSuccess,
+            Consumer<CinderException> onFailure) {
+        var _ = future.whenComplete((result, failure) -> {
+            try {
+                if (failure == null) {
+                    onSuccess.accept(result);
+                } else {
+                    onFailure.accept(CinderException.from(failure));
+                }
+            } catch (RuntimeException | Error callbackFailure) {
+                scheduler.execute(() -> {
+                    throw callbackFailure;
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,15 @@
+package io.cinder.core.runtime;
+
+/// Selects the threads for work that leaves the event loop, so that one class never queues behind another.
+public enum WorkClass {
+    /// Appends and fsyncs on which a commit waits.
+    LOG_IO,
+    /// Parsing, sorting and encoding of pushes and event log batches.
+    LOAD,
+    /// Scans, and the repair reads on which a query waits.
+    QUERY,
+    /// Compaction, repair, scrub and checkpoints.
+    BACKGROUND,
+    /// All work of file loads, blocking reads included.
+    BULK
+}

@@ -1,0 +1,17 @@
+package io.cinder.core.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Runs blocking or CPU-intensive tasks outside the event loop.
+///
+/// Tasks run concurrently and in any order. A task never waits for another task or for the event loop, because a
+/// simulation runs them all on one thread.
+public interface Workers {
+    /// Runs `task`, then completes the result on the event loop. Any thread may call this.
+    <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task);
+
+    /// Returns how many tasks of `workClass` can run at once.
+    int getParallelism(WorkClass workClass);
+}
