@@ -1,0 +1,22 @@
+package io.cinder.coordinator.consensus;
+
+import io.cinder.protocol.transport.Address;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// One member's handle on the coordinator group. All calls and completions are on the event loop.
+public interface ReplicatedLog {
+    /// Appends `entry`, and returns what [StateMachine#applyEntry] returned for it on this member.
+    ///
+    /// Fails with `NOT_LEADER`, `OVERLOADED` or `OUTCOME_UNKNOWN`.
+    CompletableFuture<Object> appendEntry(byte[] entry);
+
+    /// Completes once a quorum has confirmed, after this call, that this member leads, and its state machine has
+    /// applied every entry committed before the call. Fails with `NOT_LEADER`.
+    CompletableFuture<Void> confirmLeadership();
+
+    boolean isLeader();
+
+    /// Returns the member that this one believes to lead.
+    Optional<Address> findLeaderAddress();
+}

@@ -1,0 +1,18 @@
+package io.cinder.coordinator.consensus;
+
+/// The deterministic state that the log drives. All calls are on the event loop.
+///
+/// The whole state, with its applied index, is in a [io.cinder.coordinator.store.KeyValueStore], so a log snapshot is a
+/// checkpoint of that store.
+public interface StateMachine {
+    /// Applies a committed entry whose `logIndex` exceeds [#getAppliedIndex]. An exception stops the process.
+    Object applyEntry(long logIndex, byte[] entry);
+
+    long getAppliedIndex();
+
+    /// Discards the state in memory and reads it from the store, after a checkpoint replaced the store's contents.
+    void reloadState();
+
+    /// With `true`, this member leads and has applied every entry of earlier terms.
+    void onLeadershipChange(boolean leader);
+}

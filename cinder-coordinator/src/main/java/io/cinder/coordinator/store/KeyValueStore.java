@@ -1,0 +1,36 @@
+package io.cinder.coordinator.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// An ordered map of byte strings. Reads and writes are on the event loop.
+///
+/// A crash may lose the newest batches, but only whole and in order; replaying the log restores them.
+public interface KeyValueStore {
+    byte @Nullable [] getValue(Keyspace keyspace, byte[] key);
+
+    /// Visits the entries from `fromKey` up to but excluding `toKey`, in unsigned order.
+    void scanRange(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor);
+
+    /// Applies `mutations` atomically and in order.
+    void writeBatch(List<Mutation> mutations);
+
+    /// A separate map, tuned for one access pattern.
+    enum Keyspace {
+        /// Small, overwritten often, and read only at start.
+        STATE,
+        /// Random keys without bound; most lookups find nothing.
+        LABELS,
+        /// Written roughly in key order, scanned, and deleted after a time.
+        HISTORY
+    }
+
+    /// @param value null deletes the key
+    record Mutation(Keyspace keyspace, byte[] key, byte @Nullable [] value) {}
+
+    @FunctionalInterface
+    interface EntryVisitor {
+        /// Returns false to end the scan.
+        boolean visitEntry(byte[] key, byte[] value);
+    }
+}

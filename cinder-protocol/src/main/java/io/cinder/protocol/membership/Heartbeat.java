@@ -1,0 +1,36 @@
+package io.cinder.protocol.membership;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.LeaderRequest;
+import java.util.List;
+
+/// A node's liveness and storage state, sent every 500 ms. It is not logged.
+///
+/// @param sequenceNumber increases within an incarnation, so that a delayed heartbeat is ignored
+/// @param appliedIndex the node has applied the publish stream through this log index
+/// @param durableIndex every version published through this log index is durably bound, or within a reported gap
+@TypeId(131)
+public record Heartbeat(
+        NodeIncarnation incarnation,
+        long sequenceNumber,
+        long appliedIndex,
+        long durableIndex,
+        int maxSegmentCount,
+        long usableBytes,
+        long capacityBytes,
+        GapReport gaps)
+        implements LeaderRequest<Heartbeat.Response> {
+    /// Changes to the set of replicas with gaps.
+    ///
+    /// @param baseSequenceNumber the acknowledged heartbeat since which these changes accumulated; 0 if `changed`
+    ///     is the whole set
+    public record GapReport(long baseSequenceNumber, List<ReplicaGap> changed, List<TabletId> closed) {}
+
+    /// @param contiguousVersion the replica durably holds every version from 1 to this one
+    public record ReplicaGap(TabletId tabletId, long contiguousVersion) {}
+
+    /// @param needsAllGaps the leader could not apply the changes, as after an election
+    /// @param metadataVersion the log index of the last change to the catalog or the nodes
+    public record Response(boolean needsAllGaps, long metadataVersion) {}
+}

@@ -1,0 +1,14 @@
+package io.cinder.protocol.membership;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.transport.Address;
+
+/// A registered node.
+///
+/// @param rack the failure domain
+public record NodeDescriptor(
+        NodeIncarnation incarnation, String name, Address address, int httpPort, String rack, NodeState state) {
+    public NodeId getId() {
+        return incarnation.nodeId();
+    }
+}

@@ -1,0 +1,30 @@
+package io.cinder.protocol.metadata;
+
+import io.cinder.core.id.TableId;
+import java.util.List;
+import java.util.Optional;
+
+/// All databases and tables. It has no partitions, so loads do not change it.
+///
+/// @param version the log index of the last change
+public record Catalog(long version, List<DatabaseDescriptor> databases, List<TableDescriptor> tables) {
+    public static final Catalog EMPTY = new Catalog(0, List.of(), List.of());
+
+    public Optional<DatabaseDescriptor> findDatabase(String name) {
+        return databases.stream()
+                .filter(database -> database.name().equalsIgnoreCase(name))
+                .findFirst();
+    }
+
+    public Optional<TableDescriptor> findTable(String databaseName, String tableName) {
+        return findDatabase(databaseName)
+                .flatMap(database -> tables.stream()
+                        .filter(table -> table.databaseId().equals(database.id())
+                                && table.getName().equalsIgnoreCase(tableName))
+                        .findFirst());
+    }
+
+    public Optional<TableDescriptor> findTable(TableId tableId) {
+        return tables.stream().filter(table -> table.id().equals(tableId)).findFirst();
+    }
+}

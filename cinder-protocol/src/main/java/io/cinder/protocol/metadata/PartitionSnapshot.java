@@ -1,0 +1,6 @@
+package io.cinder.protocol.metadata;
+
+/// A partition at one log index.
+///
+/// @param tabletVersions indexed by bucket; 0 for a tablet that no load has touched
+public record PartitionSnapshot(PartitionDescriptor descriptor, long[] tabletVersions) {}

@@ -1,0 +1,13 @@
+package io.cinder.protocol.metadata;
+
+import java.util.NavigableMap;
+
+/// A table at one log index.
+///
+/// @param layoutVersion the log index of the last change to the table's schema, partitions or placement
+/// @param partitions by partition key
+public record TableSnapshot(
+        TableDescriptor descriptor,
+        long logIndex,
+        long layoutVersion,
+        NavigableMap<Long, PartitionSnapshot> partitions) {}

@@ -1,0 +1,15 @@
+package io.cinder.protocol.metadata;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import java.util.List;
+
+/// The placement of a tablet.
+///
+/// @param replicaNodeIds the current replicas, by replica number; only these count for a majority
+/// @param incomingNodeIds nodes that are catching up to replace a current replica
+public record TabletDescriptor(TabletId id, List<NodeId> replicaNodeIds, List<NodeId> incomingNodeIds) {
+    public int getMajorityCount() {
+        return replicaNodeIds.size() / 2 + 1;
+    }
+}

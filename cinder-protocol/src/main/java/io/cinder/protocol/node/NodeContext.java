@@ -1,0 +1,15 @@
+package io.cinder.protocol.node;
+
+import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.rpc.Rpc;
+
+/// The dependencies of the storage, load and query services of a registered node.
+public record NodeContext(
+        Environment environment,
+        NodeIncarnation incarnation,
+        Rpc rpc,
+        CoordinatorClient coordinator,
+        MetadataClient metadata) {}

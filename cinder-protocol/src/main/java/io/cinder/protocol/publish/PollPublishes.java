@@ -1,0 +1,22 @@
+package io.cinder.protocol.publish;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.rpc.Request;
+import java.time.Duration;
+import java.util.List;
+
+/// Asks any coordinator for a node's events after `afterIndex`, waiting up to `maxWait` for the first one.
+@TypeId(180)
+public record PollPublishes(NodeId nodeId, long afterIndex, Duration maxWait)
+        implements Request<PollPublishes.Response> {
+    public sealed interface Response {}
+
+    /// All of the node's events in the log from `afterIndex + 1` to `throughIndex`, in order.
+    @TypeId(1)
+    public record Events(long throughIndex, List<PublishEvent> events) implements Response {}
+
+    /// This coordinator no longer has the events. The node continues with [ReadNodeAssignments].
+    @TypeId(2)
+    public record Truncated() implements Response {}
+}

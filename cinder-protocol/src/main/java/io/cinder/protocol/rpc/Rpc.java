@@ -1,0 +1,26 @@
+package io.cinder.protocol.rpc;
+
+import io.cinder.protocol.transport.Address;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/// The message endpoint of a process. All calls, handlers and completions are on the event loop.
+public interface Rpc {
+    Address getLocalAddress();
+
+    /// Sends `request` once. A request to the local address is not encoded.
+    ///
+    /// The result fails with the handler's `CinderException`, or with `TIMEOUT` or `UNREACHABLE`, after which the
+    /// handler may or may not have run.
+    <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout);
+
+    /// Sends a message that has no response, and may be lost.
+    void send(Address destination, Message message);
+
+    <R, Q extends Request<R>> void registerHandler(Class<Q> type, Function<Q, CompletableFuture<R>> handler);
+
+    /// Registers the receiver of messages from [#send]. It gets the source address too.
+    <M extends Message> void registerReceiver(Class<M> type, BiConsumer<Address, M> receiver);
+}

@@ -1,0 +1,5 @@
+/// Typed requests and responses over a transport.
+@NullMarked
+package io.cinder.protocol.rpc;
+
+import org.jspecify.annotations.NullMarked;

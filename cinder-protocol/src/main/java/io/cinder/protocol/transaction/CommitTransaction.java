@@ -1,0 +1,48 @@
+package io.cinder.protocol.transaction;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.NodeIncarnation;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Checks a transaction and gives each touched tablet its next version, in one step.
+///
+/// @param schemaVersion the schema with which the segments were encoded
+@TypeId(152)
+public record CommitTransaction(
+        TransactionId transactionId,
+        TableId tableId,
+        @Nullable Label label,
+        int schemaVersion,
+        Fingerprint fingerprint,
+        LoadCounters counters,
+        List<TabletManifest> tablets,
+        List<Acknowledgement> acknowledgements)
+        implements Command<CommitTransaction.Response> {
+    /// @param tabletIndexes the elements of `tablets` that `node` holds whole and fsynced
+    public record Acknowledgement(NodeIncarnation node, BitSet tabletIndexes) {}
+
+    public sealed interface Response {}
+
+    /// This transaction is committed, by this request or by an earlier copy of it.
+    @TypeId(1)
+    public record Committed(long commitIndex) implements Response {}
+
+    /// Another attempt committed the label, and this one is closed.
+    @TypeId(2)
+    public record LabelCommitted(CommittedLoad load) implements Response {}
+
+    /// A tablet lacks a majority of current replicas in their current incarnations. The transaction stays open.
+    @TypeId(3)
+    public record StaleAcknowledgements() implements Response {}
+
+    /// The transaction is closed and did not commit.
+    @TypeId(4)
+    public record Aborted(String reason) implements Response {}
+}

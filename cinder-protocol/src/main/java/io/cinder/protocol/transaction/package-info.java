@@ -1,0 +1,5 @@
+/// Load transactions and their labels.
+@NullMarked
+package io.cinder.protocol.transaction;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,11 @@
+package io.cinder.protocol.transport;
+
+/// Selects the connection for a frame, so that one class never queues behind another.
+public enum TrafficClass {
+    /// Small messages: consensus, transactions, publishes and heartbeats.
+    CONTROL,
+    /// Segments of pushes, and scans.
+    DATA,
+    /// File loads, background repair and snapshot files.
+    BULK
+}
