@@ -1,0 +1,69 @@
+package io.cinder.protocol.user;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.util.List;
+
+/// A user, with everything that a node needs to authenticate it and to authorize its requests.
+public record UserAccount(String name, String passwordHash, List<Grant> grants) {
+    /// The administrator. It is defined by configuration, so that it can log in while the coordinators are down.
+    public static final String ROOT_NAME = "root";
+
+    public UserAccount {
+        grants = List.copyOf(grants);
+    }
+
+    public static UserAccount createRoot(String passwordHash) {
+        return new UserAccount(ROOT_NAME, passwordHash, List.of(new Grant(Privilege.ADMIN, Grant.ALL, Grant.ALL)));
+    }
+
+    /// A name of [Grant#ALL] asks for the privilege on the whole database or cluster.
+    public boolean hasPrivilege(Privilege privilege, String databaseName, String tableName) {
+        return grants.stream()
+                .filter(grant -> grant.privilege() == privilege || grant.privilege() == Privilege.ADMIN)
+                .anyMatch(grant -> grant.coversTable(databaseName, tableName));
+    }
+
+    /// Returns whether the user has a privilege on the database or on one of its tables.
+    public boolean hasAnyPrivilege(String databaseName) {
+        return grants.stream().anyMatch(grant -> grant.coversDatabase(databaseName));
+    }
+
+    public boolean hasAnyPrivilege(String databaseName, String tableName) {
+        return grants.stream().anyMatch(grant -> grant.coversTable(databaseName, tableName));
+    }
+
+    public void checkPrivilege(Privilege privilege, String databaseName, String tableName) {
+        if (!hasPrivilege(privilege, databaseName, tableName)) {
+            throw createDenial("the %s privilege on %s.%s".formatted(privilege, databaseName, tableName));
+        }
+    }
+
+    public void checkClusterAdministrator() {
+        checkPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL);
+    }
+
+    public void checkAnyPrivilege(String databaseName) {
+        if (!hasAnyPrivilege(databaseName)) {
+            throw createDenial("a privilege in database " + databaseName);
+        }
+    }
+
+    public void checkAnyPrivilege(String databaseName, String tableName) {
+        if (!hasAnyPrivilege(databaseName, tableName)) {
+            throw createDenial("a privilege on %s.%s".formatted(databaseName, tableName));
+        }
+    }
+
+    /// StarRocks connectors stop retrying when a message contains "Access denied".
+    private CinderException createDenial(String requirement) {
+        return new CinderException(
+                ErrorCode.ACCESS_DENIED, "Access denied: user '%s' needs %s".formatted(name, requirement));
+    }
+
+    /// Keeps the password hash out of logs.
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,28 @@
+package io.cinder.server.config;
+
+import picocli.CommandLine.Option;
+
+/// The settings of `cinder coordinator`.
+public final class CoordinatorOptions extends ServerOptions {
+    @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            description = "Port for health and metrics. Default: ${DEFAULT-VALUE}.")
+    int httpPort = 8030;
+
+    @Option(
+            names = "--internal-port",
+            paramLabel = "PORT",
+            description = "Port for other Cinder processes. Default: ${DEFAULT-VALUE}.")
+    int internalPort = 9010;
+
+    @Override
+    public int getHttpPort() {
+        return httpPort;
+    }
+
+    @Override
+    public int getInternalPort() {
+        return internalPort;
+    }
+}

@@ -1,0 +1,54 @@
+package io.cinder.server.config;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// The settings of `cinder node`. The default ports are those of Doris.
+public final class NodeOptions extends ServerOptions {
+    @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            description = "Port for loads, SQL over HTTP, health and metrics. Default: ${DEFAULT-VALUE}.")
+    int httpPort = 8040;
+
+    @Option(
+            names = "--internal-port",
+            paramLabel = "PORT",
+            description = "Port for other Cinder processes. Default: ${DEFAULT-VALUE}.")
+    int internalPort = 9060;
+
+    @Option(
+            names = "--mysql-port",
+            paramLabel = "PORT",
+            description = "Port for the MySQL protocol. Default: ${DEFAULT-VALUE}.")
+    public int mysqlPort = 9030;
+
+    @Option(
+            names = "--rack",
+            paramLabel = "NAME",
+            description = "Failure domain; the replicas of a tablet are spread over racks. Default: the node's name.")
+    private @Nullable String rack;
+
+    @Option(
+            names = "--import-directory",
+            paramLabel = "PATH",
+            description =
+                    "Directory under which file:// paths of file loads must lie. Default: such paths are refused.")
+    public @Nullable Path importDirectory;
+
+    @Override
+    public int getHttpPort() {
+        return httpPort;
+    }
+
+    @Override
+    public int getInternalPort() {
+        return internalPort;
+    }
+
+    public String getRack() {
+        return Objects.requireNonNullElse(rack, name);
+    }
+}

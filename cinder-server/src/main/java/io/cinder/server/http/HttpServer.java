@@ -1,0 +1,115 @@
+package io.cinder.server.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.server.security.Authenticator;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/// Accepts HTTP/1.1 connections and serves a [Router]. Thread-safe.
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the outcome of closing a channel.
+public final class HttpServer implements AutoCloseable {
+    /// An I/O thread only copies bytes, at several times the rate at which a core parses them.
+    private static final int CORES_PER_IO_THREAD = 4;
+
+    private final RequestDispatcher dispatcher;
+    private final @Nullable SslContext tlsContext;
+    private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+    private final EventLoopGroup ioThreads = new MultiThreadIoEventLoopGroup(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_IO_THREAD),
+            new DefaultThreadFactory("http-io", true),
+            NioIoHandler.newFactory());
+    private final Channel listener;
+
+    /// Listens on `address`, with TLS unless `tlsContext` is null.
+    public HttpServer(
+            InetSocketAddress address, @Nullable SslContext tlsContext, Router router, Authenticator authenticator) {
+        this.dispatcher = new RequestDispatcher(router, authenticator);
+        this.tlsContext = tlsContext;
+        ChannelFuture bind = new ServerBootstrap()
+                .group(ioThreads)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, HttpLimits.MAX_READ_BYTES))
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bind.isSuccess()) {
+            ioThreads.shutdownGracefully();
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Cannot listen for HTTP on %s: %s"
+                            .formatted(address, bind.cause().getMessage()),
+                    bind.cause());
+        }
+        listener = bind.channel();
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    private void acceptConnection(SocketChannel channel) {
+        if (connections.size() >= HttpLimits.MAX_CONNECTIONS) {
+            channel.close();
+            return;
+        }
+        var connection = new HttpConnection(channel, dispatcher);
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        if (tlsContext != null) {
+            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+        }
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
+                .setMaxChunkSize(HttpLimits.MAX_READ_BYTES);
+        channel.pipeline()
+                .addLast(new IdleStateHandler(0, 0, HttpLimits.IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                .addLast(new HttpServerCodec(decoderConfig))
+                .addLast(connection);
+    }
+
+    /// Stops accepting connections, and waits up to `timeout` for the running requests.
+    public void drainRequests(Duration timeout) {
+        dispatcher.startDraining();
+        listener.close().awaitUninterruptibly();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!connections.stream().allMatch(HttpConnection::isIdle) && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+    }
+
+    @Override
+    public void close() {
+        ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

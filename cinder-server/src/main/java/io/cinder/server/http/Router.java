@@ -1,0 +1,50 @@
+package io.cinder.server.http;
+
+import com.google.common.base.Splitter;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/// The routes of a server; the first match wins. Thread-safe.
+public final class Router {
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    record Match(Route route, Map<String, String> pathParameters) {}
+
+    /// Adds an authenticated route whose handler gets the whole body, runs on a virtual thread and may block.
+    public Route addRoute(HttpMethod method, String pattern, RequestHandler handler) {
+        return register(new Route(method, pattern, Route.Kind.BUFFERED, handler));
+    }
+
+    /// Adds a GET route that needs no credentials.
+    public Route addPublicRoute(String pattern, RequestHandler handler) {
+        return register(new Route(HttpMethod.GET, pattern, Route.Kind.PUBLIC, handler));
+    }
+
+    /// Adds an authenticated route whose handler runs on the I/O thread, never blocks, and gets the body through
+    /// [HttpExchange#readBody]. The handler limits the size and the duration of the upload.
+    public Route addStreamingRoute(HttpMethod method, String pattern, RequestHandler handler) {
+        return register(new Route(method, pattern, Route.Kind.STREAMING, handler));
+    }
+
+    private Route register(Route route) {
+        routes.add(route);
+        return route;
+    }
+
+    /// Returns the routes of any method that match `rawPath`, which is split before it is percent-decoded.
+    List<Match> findMatches(String rawPath) {
+        List<String> segments = Splitter.on('/')
+                .splitToStream(rawPath)
+                .map(segment -> new QueryStringDecoder(segment).path())
+                .toList();
+        List<Match> matches = new ArrayList<>();
+        for (Route route : routes) {
+            route.matchPath(segments).ifPresent(parameters -> matches.add(new Match(route, parameters)));
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,14 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <!-- Messages quote client input, so control characters are replaced to keep one event on one line. -->
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSS'Z'",UTC} %-5level [%thread] %logger{0} %replace(%msg){'\p{Cntrl}',' '}%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="org.apache" level="WARN"/>
+  <root level="INFO">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
