@@ -1,0 +1,127 @@
+package io.cinder.core.runtime.system;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.cinder.core.runtime.Disk;
+import io.cinder.core.runtime.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// A directory of the local file system, locked against other processes while it is open. Thread-safe.
+public final class LocalDisk implements Disk, Closeable {
+    private static final String LOCK_FILE_NAME = "lock";
+
+    private final Path root;
+    private final FileChannel lockFile;
+
+    private LocalDisk(Path root, FileChannel lockFile) {
+        this.root = root;
+        this.lockFile = lockFile;
+    }
+
+    /// Creates `directory` if it is missing, and locks it.
+    public static LocalDisk open(Path directory) throws IOException {
+        Path root = directory.toAbsolutePath().normalize();
+        createDurably(root);
+        FileChannel lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+        if (lockFile.tryLock() == null) {
+            lockFile.close();
+            throw new IOException("Data directory %s is in use by another process".formatted(root));
+        }
+        return new LocalDisk(root, lockFile);
+    }
+
+    @Override
+    public DiskFile createFile(String path) throws IOException {
+        return new LocalFile(path, FileChannel.open(resolvePath(path), CREATE_NEW, READ, WRITE));
+    }
+
+    @Override
+    public DiskFile openFile(String path) throws IOException {
+        return new LocalFile(path, FileChannel.open(resolvePath(path), READ, WRITE));
+    }
+
+    @Override
+    public boolean exists(String path) {
+        // Files.exists would report an I/O error as absence.
+        return !Files.notExists(resolvePath(path));
+    }
+
+    @Override
+    public synchronized void createDirectories(String path) throws IOException {
+        // Without the lock, a second caller could find the directory and return before it is durable.
+        createDurably(resolvePath(path));
+    }
+
+    @Override
+    public List<String> listDirectory(String path) throws IOException {
+        Path lockPath = root.resolve(LOCK_FILE_NAME);
+        try (Stream<Path> entries = Files.list(resolvePath(path))) {
+            return entries.filter(entry -> !entry.equals(lockPath))
+                    .map(entry -> String.valueOf(entry.getFileName()))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        Files.move(resolvePath(sourcePath), resolvePath(targetPath), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        Files.deleteIfExists(resolvePath(path));
+    }
+
+    @Override
+    public void syncDirectory(String path) throws IOException {
+        syncEntries(resolvePath(path));
+    }
+
+    @Override
+    public long getUsableBytes() throws IOException {
+        return Files.getFileStore(root).getUsableSpace();
+    }
+
+    @Override
+    public long getCapacityBytes() throws IOException {
+        return Files.getFileStore(root).getTotalSpace();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    private Path resolvePath(String path) {
+        Path resolved = root.resolve(path).normalize();
+        checkArgument(resolved.startsWith(root), "path=%s is outside the data directory %s", path, root);
+        return resolved;
+    }
+
+    private static void createDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDurably(parent);
+            Files.createDirectories(directory);
+            syncEntries(parent);
+        }
+    }
+
+    private static void syncEntries(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.cinder.core.runtime.system;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/// Runs each [WorkClass] on its own fixed-size pool, whose threads start on demand and end when idle. Thread-safe.
+///
+/// The queues have no limit of their own, because each caller bounds its tasks by a memory budget or a task count.
+public final class PooledWorkers implements Workers, AutoCloseable {
+    /// A log has at most one write and one fsync in progress; the others serve file creation and metadata.
+    private static final int LOG_IO_THREAD_COUNT = 4;
+
+    private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+    private final Scheduler scheduler;
+    private final int processorCount;
+    private final Map<WorkClass, ExecutorService> pools = new EnumMap<>(WorkClass.class);
+
+    public PooledWorkers(Scheduler scheduler, int processorCount) {
+        checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
+        this.scheduler = scheduler;
+        this.processorCount = processorCount;
+        for (WorkClass workClass : WorkClass.values()) {
+            pools.put(workClass, createPool(workClass));
+        }
+    }
+
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        requireNonNull(pools.get(workClass)).execute(() -> {
+            try {
+                T value = task.call();
+                scheduler.execute(() -> result.complete(value));
+            } catch (Exception failure) {
+                scheduler.execute(() -> result.completeExceptionally(failure));
+            } catch (Error fatalError) {
+                scheduler.execute(() -> {
+                    throw fatalError;
+                });
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public int getParallelism(WorkClass workClass) {
+        return switch (workClass) {
+            case LOG_IO -> LOG_IO_THREAD_COUNT;
+            case LOAD, QUERY -> Math.max(2, processorCount);
+            // Half of the processors stay free for the work on which a client waits.
+            case BACKGROUND, BULK -> Math.max(2, processorCount / 2);
+        };
+    }
+
+    /// Discards later tasks. Running ones are not interrupted, because an interrupt closes the file that they use.
+    @Override
+    public void close() {
+        pools.values().forEach(ExecutorService::shutdown);
+    }
+
+    private ExecutorService createPool(WorkClass workClass) {
+        int threadCount = getParallelism(workClass);
+        String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
+        var pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(namePrefix, 1).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,5 @@
+/// The threads and the disk of a real process.
+@NullMarked
+package io.cinder.core.runtime.system;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,194 @@
+package io.cinder.protocol.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One socket between two processes: the [Handshake], then frames in both directions. Runs on the event loop.
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /// Allows for a peer that is still loading classes on a saturated machine.
+    private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+
+    /// About a quarter of a millisecond of copying, after which other connections and tasks run.
+    private static final int MAX_CHUNKS_PER_FLUSH = 4;
+
+    interface Observer {
+        void onAccepted(Route route, Connection connection);
+
+        void onFrame(Route route, byte[] frame);
+
+        void onClosed(Route route, Connection connection);
+    }
+
+    private enum State {
+        AWAITING_GREETING,
+        AWAITING_INITIATOR_PROOF,
+        AWAITING_ACCEPTOR_PROOF,
+        OPEN,
+        CLOSED
+    }
+
+    private final Handshake handshake;
+    private final Observer observer;
+    private final FrameReader reader = new FrameReader();
+    private final SendQueue sendQueue = new SendQueue();
+    private State state;
+    private @Nullable Route route;
+    private @Nullable Channel channel;
+    private @Nullable Future<?> handshakeTimer;
+    private boolean flushPending;
+
+    /// @param route null for an accepted connection, which learns it from the handshake
+    Connection(@Nullable Route route, Handshake handshake, Observer observer) {
+        this.route = route;
+        this.handshake = handshake;
+        this.observer = observer;
+        state = route == null ? State.AWAITING_INITIATOR_PROOF : State.AWAITING_GREETING;
+    }
+
+    /// Returns false if the frame was dropped.
+    boolean offerFrame(List<ByteBuffer> parts) {
+        if (state == State.CLOSED || !sendQueue.offerFrame(parts)) {
+            return false;
+        }
+        requestFlush();
+        return true;
+    }
+
+    void close() {
+        if (state == State.CLOSED) {
+            return;
+        }
+        state = State.CLOSED;
+        cancelHandshakeTimer();
+        if (channel != null) {
+            var _ = channel.close();
+        }
+        if (route != null) {
+            observer.onClosed(route, this);
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = context.channel();
+        handshakeTimer = context.executor().schedule(this::close, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        if (state == State.AWAITING_INITIATOR_PROOF) {
+            writeHandshakeFrame(context, handshake.getGreeting());
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
+        while (input.isReadable() && state != State.CLOSED) {
+            byte[] frame = reader.readFrame(
+                    input, state == State.OPEN ? Transport.MAX_FRAME_BYTES : Handshake.MAX_FRAME_BYTES);
+            if (frame != null) {
+                handleFrame(context, frame);
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        requestFlush();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        if (state != State.CLOSED) {
+            LOG.warn(
+                    "Closing the connection with {} in state={}: {}",
+                    context.channel().remoteAddress(),
+                    state,
+                    failure.toString());
+            close();
+        }
+    }
+
+    private void handleFrame(ChannelHandlerContext context, byte[] frame) throws IOException {
+        switch (state) {
+            case OPEN -> observer.onFrame(requireNonNull(route), frame);
+            case AWAITING_GREETING -> {
+                state = State.AWAITING_ACCEPTOR_PROOF;
+                writeHandshakeFrame(
+                        context,
+                        handshake.answerGreeting(frame, requireNonNull(route).trafficClass()));
+            }
+            case AWAITING_INITIATOR_PROOF -> {
+                route = handshake.verifyInitiator(frame);
+                completeHandshake();
+                observer.onAccepted(route, this);
+                writeHandshakeFrame(context, handshake.computeAcceptorProof());
+            }
+            case AWAITING_ACCEPTOR_PROOF -> {
+                handshake.verifyAcceptor(frame);
+                completeHandshake();
+            }
+            case CLOSED -> {}
+        }
+    }
+
+    private void completeHandshake() {
+        state = State.OPEN;
+        cancelHandshakeTimer();
+        requestFlush();
+    }
+
+    private void cancelHandshakeTimer() {
+        if (handshakeTimer != null) {
+            handshakeTimer.cancel(false);
+        }
+    }
+
+    /// The flush runs after the tasks that are already queued, so their frames share one system call.
+    private void requestFlush() {
+        if (!flushPending && canWrite()) {
+            flushPending = true;
+            requireNonNull(channel).eventLoop().execute(this::flushQueue);
+        }
+    }
+
+    private void flushQueue() {
+        Channel socket = requireNonNull(channel);
+        try {
+            for (int chunkCount = 0; chunkCount < MAX_CHUNKS_PER_FLUSH && canWrite(); chunkCount++) {
+                var _ = socket.writeAndFlush(sendQueue.removeChunk(socket.alloc()), socket.voidPromise());
+            }
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            // The stream may now lack part of a frame, so the connection cannot continue.
+            socket.pipeline().fireExceptionCaught(failure);
+        }
+        flushPending = false;
+        requestFlush();
+    }
+
+    private boolean canWrite() {
+        return state == State.OPEN
+                && !sendQueue.isEmpty()
+                && requireNonNull(channel).isWritable();
+    }
+
+    private static void writeHandshakeFrame(ChannelHandlerContext context, byte[] frame) {
+        var _ = context.writeAndFlush(
+                context.alloc().buffer().writeInt(frame.length).writeBytes(frame), context.voidPromise());
+    }
+}

@@ -1,0 +1,189 @@
+package io.cinder.protocol.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A [Transport] over TCP, with one connection per peer and traffic class. Its sockets run on the event loop.
+///
+/// The first frame opens a connection, and the peer answers on it. If both sides connect at the same time, both
+/// connections stay open. An accepted connection replaces the previous one for sending, because a peer that connects
+/// again has restarted or has lost the previous one.
+public final class NettyTransport implements Transport, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
+
+    /// Allows for one lost SYN, which is resent after a second.
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
+
+    /// TCP doubles its retransmission delay, so after a longer outage a new connection recovers sooner.
+    private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5_000;
+
+    /// Closes idle connections to a machine that lost power, for one probe per connection and interval.
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 60;
+
+    /// Limits connection attempts to a dead peer to 20 a second. Frames in between are dropped and reported.
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+    private final NettyScheduler scheduler;
+    private final TransportConfig config;
+    private final ChannelGroup channels;
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Route, Connection> connections = new HashMap<>();
+    private final Connection.Observer observer = new ConnectionObserver();
+    private @Nullable Listener listener;
+    private volatile boolean closed;
+
+    public NettyTransport(NettyScheduler scheduler, TransportConfig config) {
+        this.scheduler = scheduler;
+        this.config = config;
+        channels = new DefaultChannelGroup(scheduler.getEventLoop(), true);
+    }
+
+    /// Starts to accept connections. It blocks, so the event loop must not call it.
+    public void start() throws IOException {
+        int port = config.localAddress().port();
+        ChannelFuture binding = new ServerBootstrap()
+                .group(scheduler.getEventLoop())
+                .channel(Sockets.getServerChannelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(createInitializer(this::acceptConnection))
+                .bind(config.bindHost(), port)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "Cannot listen on %s:%d: %s".formatted(config.bindHost(), port, binding.cause()), binding.cause());
+        }
+        channels.add(binding.channel());
+    }
+
+    @Override
+    public Address getLocalAddress() {
+        return config.localAddress();
+    }
+
+    @Override
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public void sendFrame(Address destination, TrafficClass trafficClass, List<ByteBuffer> parts) {
+        var route = new Route(destination, trafficClass);
+        if (!closed && !connections.computeIfAbsent(route, this::openConnection).offerFrame(parts)) {
+            reportUnreachable(route);
+        }
+    }
+
+    /// Closes all sockets. It blocks, so the event loop must not call it.
+    @Override
+    public void close() {
+        closed = true;
+        var _ = channels.close().awaitUninterruptibly();
+    }
+
+    private void acceptConnection(Channel channel) {
+        config.tls()
+                .ifPresent(tls -> channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc())));
+        channel.pipeline().addLast(new Connection(null, new Handshake(config, random), observer));
+    }
+
+    private Connection openConnection(Route route) {
+        var connection = new Connection(route, new Handshake(config, random), observer);
+        // Name resolution blocks.
+        Thread.startVirtualThread(() -> {
+            var address =
+                    new InetSocketAddress(route.peer().host(), route.peer().port());
+            scheduler.execute(() -> connectSocket(address, connection));
+        });
+        return connection;
+    }
+
+    private void connectSocket(InetSocketAddress address, Connection connection) {
+        var _ = new Bootstrap()
+                .group(scheduler.getEventLoop())
+                .channel(Sockets.getChannelClass())
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(createInitializer(channel -> {
+                    config.tls()
+                            .map(tls -> tls.clientContext()
+                                    .newHandler(channel.alloc(), address.getHostString(), address.getPort()))
+                            .ifPresent(channel.pipeline()::addLast);
+                    channel.pipeline().addLast(connection);
+                }))
+                .connect(address)
+                .addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        LOG.debug("Cannot connect to {}", address, attempt.cause());
+                        connection.close();
+                    }
+                });
+    }
+
+    private ChannelInitializer<Channel> createInitializer(Consumer<Channel> addHandlers) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channels.add(channel);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                if (channel instanceof EpollSocketChannel socket) {
+                    socket.config()
+                            .setTcpKeepIdle(KEEPALIVE_INTERVAL_SECONDS)
+                            .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS);
+                }
+                addHandlers.accept(channel);
+            }
+        };
+    }
+
+    /// The report is queued, so that the listener is never called from within its own `sendFrame`.
+    private void reportUnreachable(Route route) {
+        scheduler.execute(() -> {
+            if (listener != null) {
+                listener.onUnreachable(route.peer(), route.trafficClass());
+            }
+        });
+    }
+
+    private final class ConnectionObserver implements Connection.Observer {
+        @Override
+        public void onAccepted(Route route, Connection connection) {
+            connections.put(route, connection);
+        }
+
+        @Override
+        public void onFrame(Route route, byte[] frame) {
+            scheduler.runTask(() -> {
+                if (listener != null) {
+                    listener.onFrame(route.peer(), route.trafficClass(), ByteBuffer.wrap(frame));
+                }
+            });
+        }
+
+        @Override
+        public void onClosed(Route route, Connection connection) {
+            if (!closed) {
+                scheduler.schedule(RECONNECT_DELAY, () -> connections.remove(route, connection));
+                reportUnreachable(route);
+            }
+        }
+    }
+}

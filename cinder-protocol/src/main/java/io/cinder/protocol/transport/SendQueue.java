@@ -1,0 +1,72 @@
+package io.cinder.protocol.transport;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/// The frames that wait for one socket, in the format of [FrameReader]. Runs on the event loop.
+///
+/// It refers to the senders' buffers, and copies them only when the socket can take the bytes. So a paused peer
+/// holds no native memory, and many small frames leave in one write.
+final class SendQueue {
+    /// Holds two frames of the largest size. Senders' own budgets are smaller, so only a stalled peer reaches it.
+    private static final long MAX_QUEUED_BYTES = 2L * Transport.MAX_FRAME_BYTES;
+
+    /// Bounds the overhead of small frames to about 16 MB: over 10 s of control messages at 10,000 a second.
+    private static final int MAX_BUFFER_COUNT = 1 << 18;
+
+    /// Fits the processor's L2 cache, from which the kernel then copies it.
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
+    private long queuedBytes;
+
+    /// Returns false, and adds nothing, if the queue is full.
+    boolean offerFrame(List<ByteBuffer> parts) {
+        long frameBytes = 0;
+        for (ByteBuffer part : parts) {
+            frameBytes += part.remaining();
+        }
+        checkArgument(
+                frameBytes <= Transport.MAX_FRAME_BYTES,
+                "frameBytes=%s exceeds maxFrameBytes=%s",
+                frameBytes,
+                Transport.MAX_FRAME_BYTES);
+        if (queuedBytes + frameBytes > MAX_QUEUED_BYTES || buffers.size() >= MAX_BUFFER_COUNT) {
+            return false;
+        }
+        buffers.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, (int) frameBytes));
+        for (ByteBuffer part : parts) {
+            if (part.hasRemaining()) {
+                buffers.add(part.slice());
+            }
+        }
+        queuedBytes += Integer.BYTES + frameBytes;
+        return true;
+    }
+
+    boolean isEmpty() {
+        return queuedBytes == 0;
+    }
+
+    ByteBuf removeChunk(ByteBufAllocator allocator) {
+        int chunkBytes = (int) Math.min(queuedBytes, CHUNK_BYTES);
+        ByteBuf chunk = allocator.directBuffer(chunkBytes, chunkBytes);
+        while (chunk.isWritable()) {
+            ByteBuffer buffer = buffers.removeFirst();
+            int freeBytes = chunk.writableBytes();
+            if (buffer.remaining() > freeBytes) {
+                buffers.addFirst(buffer.slice(freeBytes, buffer.remaining() - freeBytes));
+                buffer.limit(freeBytes);
+            }
+            chunk.writeBytes(buffer);
+        }
+        queuedBytes -= chunkBytes;
+        return chunk;
+    }
+}

@@ -1,0 +1,139 @@
+package io.cinder.protocol.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyTransportTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private final Queue<Throwable> fatalErrors = new ConcurrentLinkedQueue<>();
+    private final NettyScheduler scheduler = new NettyScheduler(fatalErrors::add);
+
+    @AfterEach
+    void stopScheduler() {
+        scheduler.close();
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
+    void deliversFramesOfAllSizesAndRepliesOnSameConnection() throws Exception {
+        var client = new Peer("secret");
+        var server = new Peer("secret");
+        server.transport.start();
+        List<byte[]> frames = IntStream.of(0, 1, 131_063, 3, 5_000_000, 100)
+                .mapToObj(byte[]::new)
+                .toList();
+        frames.forEach(new Random(1)::nextBytes);
+        frames.forEach(frame -> client.sendFrame(server.address, frame));
+        for (byte[] frame : frames) {
+            assertThat(server.events.take()).isEqualTo(new Received(client.address, ByteBuffer.wrap(frame)));
+        }
+
+        // The client does not listen, so only its own connection can carry the reply.
+        server.sendFrame(client.address, new byte[7]);
+        assertThat(client.events.take()).isEqualTo(new Received(server.address, ByteBuffer.allocate(7)));
+    }
+
+    @Test
+    void deliversNothingWhenSecretsDiffer() throws Exception {
+        var client = new Peer("secret");
+        var server = new Peer("another secret");
+        server.transport.start();
+        client.sendFrame(server.address, new byte[1]);
+        assertThat(client.events.take()).isEqualTo(new Unreachable(server.address));
+        assertThat(server.events).isEmpty();
+    }
+
+    @Test
+    void reconnectsAfterPeerStarts() throws Exception {
+        var client = new Peer("secret");
+        var server = new Peer("secret");
+        client.sendFrame(server.address, new byte[1]);
+        assertThat(client.events.take()).isEqualTo(new Unreachable(server.address));
+        server.transport.start();
+        Object event;
+        do {
+            client.sendFrame(server.address, new byte[2]);
+            event = server.events.poll(100, TimeUnit.MILLISECONDS);
+        } while (event == null);
+        assertThat(event).isEqualTo(new Received(client.address, ByteBuffer.allocate(2)));
+    }
+
+    @Test
+    void dropsFrameWhenSendQueueIsFull() {
+        var queue = new SendQueue();
+        List<ByteBuffer> frame = Collections.nCopies(100, ByteBuffer.allocate(1 << 20));
+        assertThat(queue.offerFrame(frame)).isTrue();
+        assertThat(queue.offerFrame(frame)).isTrue();
+        assertThat(queue.offerFrame(frame)).isFalse();
+    }
+
+    @Test
+    void closesConnectionThatUsesAnotherProtocol() throws Exception {
+        var server = new Peer("secret");
+        server.transport.start();
+        try (var socket = new Socket(LOOPBACK, server.address.port())) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            assertThat(socket.getInputStream().readAllBytes())
+                    .as("only the greeting")
+                    .hasSize(44);
+        }
+        assertThat(server.events).isEmpty();
+    }
+
+    private record Received(Address source, ByteBuffer frame) {}
+
+    private record Unreachable(Address peer) {}
+
+    private final class Peer implements Transport.Listener {
+        final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        final Address address;
+        final NettyTransport transport;
+
+        Peer(String clusterSecret) throws IOException {
+            try (var socket = new ServerSocket(0, 1, LOOPBACK)) {
+                address = new Address(LOOPBACK.getHostAddress(), socket.getLocalPort());
+            }
+            transport = new NettyTransport(
+                    scheduler, new TransportConfig(address, address.host(), clusterSecret, Optional.empty()));
+            transport.setListener(this);
+        }
+
+        void sendFrame(Address destination, byte[] frame) {
+            int middle = frame.length / 2;
+            var parts =
+                    List.of(ByteBuffer.wrap(frame, 0, middle), ByteBuffer.wrap(frame, middle, frame.length - middle));
+            scheduler.execute(() -> transport.sendFrame(destination, TrafficClass.DATA, parts));
+        }
+
+        @Override
+        public void onFrame(Address source, TrafficClass trafficClass, ByteBuffer frame) {
+            events.add(new Received(source, frame));
+        }
+
+        @Override
+        public void onUnreachable(Address peer, TrafficClass trafficClass) {
+            events.add(new Unreachable(peer));
+        }
+    }
+}
