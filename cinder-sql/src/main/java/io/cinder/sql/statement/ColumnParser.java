@@ -1,0 +1,125 @@
+package io.cinder.sql.statement;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
+import java.util.Arrays;
+import java.util.Locale;
+
+/// Parses column definitions and types.
+public final class ColumnParser {
+    private static final int MAX_NAME_LENGTH = 256;
+    /// The hidden column that traces a row to its load.
+    private static final String RESERVED_NAME = "_txn_id";
+
+    // Doris gives these parameters to types that state none.
+    private static final int DEFAULT_DECIMAL_SCALE = 9;
+    private static final int DEFAULT_VARCHAR_BYTES = 65_533;
+
+    private ColumnParser() {}
+
+    /// Parses `name type [[NOT] NULL] [DEFAULT constant]`, with the attributes in either order.
+    public static Column parseColumn(TokenCursor tokens, int columnId) {
+        String name = tokens.parseIdentifier();
+        if (name.isBlank() || name.length() > MAX_NAME_LENGTH || name.equalsIgnoreCase(RESERVED_NAME)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Invalid column name '%s': expected 1 to %d characters, other than %s"
+                            .formatted(name, MAX_NAME_LENGTH, RESERVED_NAME));
+        }
+        DataType type = parseType(tokens);
+        boolean notNull = parseNotNull(tokens);
+        boolean defaultsToNull = tokens.accept("DEFAULT NULL");
+        String defaultValue = null;
+        if (!defaultsToNull && tokens.accept("DEFAULT")) {
+            tokens.refuse("a DEFAULT must be a constant", "CURRENT_TIMESTAMP", "CURRENT_DATE", "NOW");
+            defaultValue = ColumnDefaults.normalizeValue(name, type, tokens.parseConstant());
+        }
+        notNull |= parseNotNull(tokens);
+        if (notNull && defaultsToNull) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "Column '%s' is NOT NULL but has DEFAULT NULL".formatted(name));
+        }
+        return new Column(columnId, name, type, !notNull, defaultValue);
+    }
+
+    private static boolean parseNotNull(TokenCursor tokens) {
+        boolean notNull = !tokens.accept("NULL") && tokens.accept("NOT NULL");
+        tokens.refuse("use a wider signed type", "UNSIGNED", "ZEROFILL");
+        tokens.refuse("loads must supply the value", "AUTO_INCREMENT", "GENERATED", "AS", "ON UPDATE");
+        tokens.refuse(
+                "tables are DUPLICATE KEY tables, which keep every row",
+                "PRIMARY KEY",
+                "UNIQUE",
+                "SUM",
+                "MIN",
+                "MAX",
+                "REPLACE",
+                "REPLACE_IF_NOT_NULL");
+        return notNull;
+    }
+
+    private static DataType parseType(TokenCursor tokens) {
+        if (tokens.peekToken().kind() != Token.Kind.WORD) {
+            throw tokens.createError("a type");
+        }
+        String name = tokens.accept("DOUBLE PRECISION")
+                ? "DOUBLE"
+                : tokens.takeToken().text().toUpperCase(Locale.ROOT);
+        return switch (name) {
+            case "BOOLEAN", "BOOL" -> DataType.BOOLEAN;
+            case "TINYINT" -> skipDisplayWidth(tokens, DataType.TINYINT);
+            case "SMALLINT" -> skipDisplayWidth(tokens, DataType.SMALLINT);
+            case "INT", "INTEGER", "MEDIUMINT" -> skipDisplayWidth(tokens, DataType.INT);
+            case "BIGINT" -> skipDisplayWidth(tokens, DataType.BIGINT);
+            case "FLOAT" -> DataType.FLOAT;
+            case "DOUBLE", "REAL" -> DataType.DOUBLE;
+            case "DECIMAL", "NUMERIC", "DEC", "DECIMALV2", "DECIMALV3", "DECIMAL32", "DECIMAL64", "DECIMAL128" ->
+                parseDecimal(tokens);
+            case "DATE", "DATEV2" -> DataType.DATE;
+            case "DATETIME", "DATETIMEV2" -> DataType.ofDateTime(parseParameter(tokens, DataType.MAX_DATETIME_SCALE));
+            case "CHAR" -> DataType.ofChar(parseParameter(tokens, 1));
+            case "VARCHAR" -> DataType.ofVarchar(parseParameter(tokens, DEFAULT_VARCHAR_BYTES));
+            case "STRING", "TEXT" -> DataType.STRING;
+            default ->
+                throw new CinderException(
+                        ErrorCode.UNSUPPORTED, "Type %s is not supported: use %s".formatted(name, suggestTypes(name)));
+        };
+    }
+
+    private static String suggestTypes(String unsupportedName) {
+        return switch (unsupportedName) {
+            case "LARGEINT" -> "DECIMAL(38,0)";
+            case "TIMESTAMP" -> "DATETIME";
+            case "JSON", "JSONB", "VARIANT" -> "STRING";
+            default -> "one of " + Arrays.toString(TypeKind.values());
+        };
+    }
+
+    /// The width in `INT(11)` never limits values, in MySQL either.
+    private static DataType skipDisplayWidth(TokenCursor tokens, DataType type) {
+        parseParameter(tokens, 0);
+        return type;
+    }
+
+    private static int parseParameter(TokenCursor tokens, int defaultValue) {
+        if (tokens.accept("( * )") || !tokens.accept("(")) {
+            return defaultValue;
+        }
+        int value = tokens.parseInteger();
+        tokens.expect(")");
+        return value;
+    }
+
+    private static DataType parseDecimal(TokenCursor tokens) {
+        if (!tokens.accept("(")) {
+            return DataType.ofDecimal(DataType.MAX_DECIMAL_PRECISION, DEFAULT_DECIMAL_SCALE);
+        }
+        int precision = tokens.parseInteger();
+        int scale = tokens.accept(",") ? tokens.parseInteger() : 0;
+        tokens.expect(")");
+        return DataType.ofDecimal(precision, scale);
+    }
+}

@@ -1,0 +1,69 @@
+package io.cinder.sql.statement;
+
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Writes the `CREATE TABLE` statement that reproduces a table.
+public final class CreateTableFormatter {
+    private CreateTableFormatter() {}
+
+    /// @param properties including the entries of [TableComments]
+    public static String formatStatement(String tableName, TableSchema schema, Map<String, String> properties) {
+        var lines = new StringJoiner("\n");
+        lines.add("CREATE TABLE " + SqlText.quoteIdentifier(tableName) + " "
+                + formatBlock(schema.columns().stream().map(column -> formatColumn(column, properties))));
+        lines.add("DUPLICATE KEY " + formatColumnNames(schema, schema.sortColumnIds()));
+        String comment = properties.get(TableComments.TABLE_KEY);
+        if (comment != null) {
+            lines.add("COMMENT " + SqlText.quoteString(comment));
+        }
+        Partitioning partitioning = schema.partitioning();
+        if (partitioning != null) {
+            lines.add("PARTITION BY date_trunc('%s', %s)"
+                    .formatted(
+                            partitioning.unit().name().toLowerCase(Locale.ROOT),
+                            formatColumnName(schema, partitioning.columnId())));
+        }
+        lines.add("DISTRIBUTED BY HASH " + formatColumnNames(schema, schema.hashColumnIds()) + " BUCKETS "
+                + schema.bucketCount());
+        lines.add("PROPERTIES "
+                + formatBlock(new TreeMap<>(properties)
+                        .entrySet().stream()
+                                .filter(property -> !TableComments.isCommentKey(property.getKey()))
+                                .map(property -> SqlText.quoteString(property.getKey()) + " = "
+                                        + SqlText.quoteString(property.getValue()))));
+        return lines.toString();
+    }
+
+    private static String formatBlock(Stream<String> elements) {
+        return elements.collect(Collectors.joining(",\n  ", "(\n  ", "\n)"));
+    }
+
+    private static String formatColumn(Column column, Map<String, String> properties) {
+        String defaultValue = column.defaultValue();
+        String comment = properties.get(TableComments.getColumnKey(column.id()));
+        return SqlText.quoteIdentifier(column.name()) + " " + column.type()
+                + (column.nullable() ? "" : " NOT NULL")
+                + (defaultValue == null ? "" : " DEFAULT " + SqlText.quoteString(defaultValue))
+                + (comment == null ? "" : " COMMENT " + SqlText.quoteString(comment));
+    }
+
+    private static String formatColumnNames(TableSchema schema, List<Integer> columnIds) {
+        return columnIds.stream()
+                .map(columnId -> formatColumnName(schema, columnId))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    private static String formatColumnName(TableSchema schema, int columnId) {
+        return SqlText.quoteIdentifier(
+                schema.columns().get(schema.getColumnIndex(columnId)).name());
+    }
+}

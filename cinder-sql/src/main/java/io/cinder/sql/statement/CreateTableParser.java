@@ -1,0 +1,190 @@
+package io.cinder.sql.statement;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.TypeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Parses what follows the table name in `CREATE TABLE`, in the spellings of Doris and StarRocks.
+final class CreateTableParser {
+    /// For `BUCKETS AUTO`: enough tablets to scan a partition in parallel, and few enough to keep small loads cheap.
+    private static final int DEFAULT_BUCKET_COUNT = 16;
+    /// Doris sorts by this many leading columns when a table states no key.
+    private static final int DEFAULT_SORT_COLUMN_COUNT = 3;
+
+    private final TokenCursor tokens;
+    private final List<Column> columns = new ArrayList<>();
+    private final Map<String, Column> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, String> comments = new TreeMap<>();
+    private final Set<String> seenClauses = new HashSet<>();
+    private List<Integer> keyColumnIds = List.of();
+    private List<Integer> orderColumnIds = List.of();
+    private List<Integer> hashColumnIds = List.of();
+    private int bucketCount = DEFAULT_BUCKET_COUNT;
+    private @Nullable Partitioning partitioning;
+    private Map<String, String> properties = Map.of();
+
+    CreateTableParser(TokenCursor tokens) {
+        this.tokens = tokens;
+    }
+
+    DdlStatement.CreateTable parseDefinition(QualifiedName table, boolean ifNotExists) {
+        refuseQuery();
+        tokens.parseParenthesizedList(this::parseColumn);
+        keyColumnIds = columns.stream()
+                .limit(DEFAULT_SORT_COLUMN_COUNT)
+                .map(Column::id)
+                .toList();
+        // Doris and StarRocks order the clauses differently, so any order is accepted.
+        while (!tokens.isAtEnd()) {
+            parseClause();
+        }
+        List<Integer> sortColumnIds = orderColumnIds.isEmpty() ? keyColumnIds : orderColumnIds;
+        var schema = new TableSchema(
+                1,
+                columns,
+                sortColumnIds,
+                hashColumnIds.isEmpty() ? sortColumnIds : hashColumnIds,
+                bucketCount,
+                partitioning);
+        return new DdlStatement.CreateTable(table, ifNotExists, schema, properties, comments);
+    }
+
+    private Column parseColumn() {
+        tokens.refuse(
+                "tables have no constraints or secondary indexes; write a column of this name in backticks",
+                "PRIMARY KEY",
+                "FOREIGN KEY",
+                "UNIQUE",
+                "CONSTRAINT",
+                "INDEX");
+        Column column = ColumnParser.parseColumn(tokens, columns.size());
+        if (columnsByName.put(column.name(), column) != null) {
+            throw createInvalidError("Column '%s' is defined twice".formatted(column.name()));
+        }
+        columns.add(column);
+        if (tokens.accept("COMMENT")) {
+            comments.put(TableComments.getColumnKey(column.id()), tokens.parseString());
+        }
+        return column;
+    }
+
+    private void parseClause() {
+        refuseQuery();
+        tokens.refuse("use DUPLICATE KEY, which keeps every row", "UNIQUE KEY", "AGGREGATE KEY", "PRIMARY KEY");
+        tokens.refuse("tables have no rollups", "ROLLUP");
+        if (acceptClause("ENGINE")) {
+            tokens.accept("=");
+            tokens.expect("OLAP");
+        } else if (acceptClause("DUPLICATE KEY")) {
+            keyColumnIds = parseColumnIds("DUPLICATE KEY");
+        } else if (acceptClause("ORDER BY")) {
+            orderColumnIds = parseColumnIds("ORDER BY");
+        } else if (acceptClause("COMMENT")) {
+            tokens.accept("=");
+            comments.put(TableComments.TABLE_KEY, tokens.parseString());
+        } else if (acceptClause("PARTITION BY", "AUTO PARTITION BY")) {
+            parsePartitioning();
+        } else if (acceptClause("DISTRIBUTED BY")) {
+            parseDistribution();
+        } else if (acceptClause("PROPERTIES")) {
+            properties = tokens.parseProperties();
+        } else {
+            throw tokens.createError(
+                    "ENGINE, DUPLICATE KEY, COMMENT, PARTITION BY, DISTRIBUTED BY, ORDER BY or PROPERTIES");
+        }
+    }
+
+    private void refuseQuery() {
+        tokens.refuse("create the table first, then load it", "AS SELECT", "AS WITH");
+    }
+
+    private boolean acceptClause(String... spellings) {
+        boolean found = tokens.accept(spellings);
+        if (found && !seenClauses.add(spellings[0])) {
+            throw createInvalidError("The %s clause appears twice".formatted(spellings[0]));
+        }
+        return found;
+    }
+
+    private void parsePartitioning() {
+        boolean parenthesized = tokens.accept("RANGE ( date_trunc", "( date_trunc");
+        if (!parenthesized && !tokens.accept("date_trunc")) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "PARTITION BY RANGE, LIST and column values are not supported: "
+                            + "use PARTITION BY date_trunc('day', column), which creates partitions as rows arrive");
+        }
+        partitioning = parseDateTruncArguments();
+        if (parenthesized) {
+            tokens.expect(")");
+        }
+        tokens.accept("( )");
+    }
+
+    /// StarRocks writes the unit first, and Doris the column.
+    private Partitioning parseDateTruncArguments() {
+        tokens.expect("(");
+        boolean unitFirst = tokens.peekToken().kind() == Token.Kind.STRING;
+        String first = tokens.parseIdentifierOrString();
+        tokens.expect(",");
+        String second = unitFirst ? tokens.parseIdentifier() : tokens.parseString();
+        tokens.expect(")");
+        Column column = getColumn(unitFirst ? second : first, "PARTITION BY");
+        if (column.type().kind() != TypeKind.DATE && column.type().kind() != TypeKind.DATETIME) {
+            throw createInvalidError("Partition column '%s' must be DATE or DATETIME, but is %s"
+                    .formatted(column.name(), column.type()));
+        }
+        String unitName = unitFirst ? first : second;
+        PartitionUnit unit = Stream.of(PartitionUnit.values())
+                .filter(candidate -> candidate.name().equalsIgnoreCase(unitName))
+                .findFirst()
+                .orElseThrow(() -> createInvalidError("Unknown date_trunc unit '%s': expected one of %s"
+                        .formatted(unitName, Arrays.toString(PartitionUnit.values()))));
+        return new Partitioning(column.id(), unit);
+    }
+
+    private void parseDistribution() {
+        tokens.refuse("use DISTRIBUTED BY HASH (columns), or omit the clause to hash the sort key", "RANDOM");
+        tokens.expect("HASH");
+        hashColumnIds = parseColumnIds("DISTRIBUTED BY");
+        if (tokens.accept("BUCKETS") && !tokens.accept("AUTO")) {
+            bucketCount = tokens.parseInteger();
+        }
+    }
+
+    private List<Integer> parseColumnIds(String clause) {
+        Set<Integer> columnIds = new LinkedHashSet<>();
+        for (String name : tokens.parseParenthesizedList(tokens::parseIdentifier)) {
+            if (!columnIds.add(getColumn(name, clause).id())) {
+                throw createInvalidError("Column '%s' appears twice in %s".formatted(name, clause));
+            }
+        }
+        return List.copyOf(columnIds);
+    }
+
+    private Column getColumn(String name, String clause) {
+        Column column = columnsByName.get(name);
+        if (column == null) {
+            throw createInvalidError("Unknown column '%s' in %s".formatted(name, clause));
+        }
+        return column;
+    }
+
+    private static CinderException createInvalidError(String message) {
+        return new CinderException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+}

@@ -1,0 +1,78 @@
+package io.cinder.sql.statement;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/// Parses [DdlStatement]s.
+public final class DdlParser {
+    /// Names appear in URL paths, metrics and grants, so they exclude the characters that are special there.
+    private static final Pattern OBJECT_NAME = Pattern.compile("[\\p{L}\\p{N}_$-]{1,64}");
+
+    private DdlParser() {}
+
+    public static Optional<DdlStatement> parseStatement(TokenCursor tokens) {
+        if (tokens.accept("CREATE DATABASE", "CREATE SCHEMA")) {
+            boolean ifNotExists = tokens.accept("IF NOT EXISTS");
+            String name = tokens.parseIdentifier();
+            checkObjectName("database", name);
+            return Optional.of(new DdlStatement.CreateDatabase(name, ifNotExists));
+        }
+        if (tokens.accept("DROP DATABASE", "DROP SCHEMA")) {
+            boolean ifExists = tokens.accept("IF EXISTS");
+            return Optional.of(
+                    new DdlStatement.DropDatabase(tokens.parseIdentifier(), ifExists, tokens.accept("FORCE")));
+        }
+        if (tokens.accept("CREATE TABLE")) {
+            return Optional.of(parseCreateTable(tokens));
+        }
+        if (tokens.accept("DROP TABLE")) {
+            boolean ifExists = tokens.accept("IF EXISTS");
+            return Optional.of(
+                    new DdlStatement.DropTable(tokens.parseQualifiedName(), ifExists, tokens.accept("FORCE")));
+        }
+        if (tokens.accept("TRUNCATE TABLE", "TRUNCATE")) {
+            return Optional.of(new DdlStatement.TruncateTable(
+                    tokens.parseQualifiedName(), parsePartitionNames(tokens), tokens.accept("FORCE")));
+        }
+        return tokens.accept("ALTER TABLE") ? parseDropPartition(tokens) : Optional.empty();
+    }
+
+    private static DdlStatement parseCreateTable(TokenCursor tokens) {
+        boolean ifNotExists = tokens.accept("IF NOT EXISTS");
+        QualifiedName table = tokens.parseQualifiedName();
+        checkObjectName("table", table.name());
+        return tokens.accept("LIKE")
+                ? new DdlStatement.CreateTableLike(table, ifNotExists, tokens.parseQualifiedName())
+                : new CreateTableParser(tokens).parseDefinition(table, ifNotExists);
+    }
+
+    private static List<String> parsePartitionNames(TokenCursor tokens) {
+        if (!tokens.accept("PARTITION", "PARTITIONS")) {
+            return List.of();
+        }
+        return tokens.isAt("(")
+                ? tokens.parseParenthesizedList(tokens::parseIdentifier)
+                : tokens.parseList(tokens::parseIdentifier);
+    }
+
+    private static Optional<DdlStatement> parseDropPartition(TokenCursor tokens) {
+        QualifiedName table = tokens.parseQualifiedName();
+        if (!tokens.accept("DROP PARTITION")) {
+            return Optional.empty();
+        }
+        boolean ifExists = tokens.accept("IF EXISTS");
+        return Optional.of(
+                new DdlStatement.DropPartition(table, tokens.parseIdentifier(), ifExists, tokens.accept("FORCE")));
+    }
+
+    private static void checkObjectName(String kind, String name) {
+        if (!OBJECT_NAME.matcher(name).matches()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Invalid %s name '%s': expected 1 to 64 letters, digits, '_', '$' or '-'".formatted(kind, name));
+        }
+    }
+}

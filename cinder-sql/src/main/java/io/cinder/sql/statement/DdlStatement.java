@@ -1,0 +1,32 @@
+package io.cinder.sql.statement;
+
+import io.cinder.core.schema.TableSchema;
+import java.util.List;
+import java.util.Map;
+
+/// A statement that changes the catalog or removes partitions. `force` also aborts prepared transactions.
+public sealed interface DdlStatement {
+    record CreateDatabase(String name, boolean ifNotExists) implements DdlStatement {}
+
+    record DropDatabase(String name, boolean ifExists, boolean force) implements DdlStatement {}
+
+    /// @param properties as written, with lower-case keys
+    /// @param comments by the keys of [TableComments]
+    record CreateTable(
+            QualifiedName table,
+            boolean ifNotExists,
+            TableSchema schema,
+            Map<String, String> properties,
+            Map<String, String> comments)
+            implements DdlStatement {}
+
+    record CreateTableLike(QualifiedName table, boolean ifNotExists, QualifiedName source) implements DdlStatement {}
+
+    record DropTable(QualifiedName table, boolean ifExists, boolean force) implements DdlStatement {}
+
+    /// @param partitionNames empty for the whole table
+    record TruncateTable(QualifiedName table, List<String> partitionNames, boolean force) implements DdlStatement {}
+
+    record DropPartition(QualifiedName table, String partitionName, boolean ifExists, boolean force)
+            implements DdlStatement {}
+}

@@ -1,0 +1,143 @@
+package io.cinder.sql.statement;
+
+import com.google.common.collect.Iterables;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// The clauses that may end any `SHOW` statement. Conditions compare text, ignoring letter case.
+///
+///     [LIKE 'pattern' | WHERE condition [{AND | OR} condition ...]] [ORDER BY column [ASC | DESC]] [LIMIT n [OFFSET
+///     m]] condition := column {= constant | != constant | [NOT] LIKE 'pattern' | [NOT] IN (constant, ...)}
+public final class RowFilter {
+    /// A disjunction of conjunctions.
+    private List<List<Condition>> alternatives = List.of(List.of());
+
+    private @Nullable String orderColumnName;
+    private boolean descending;
+    private int limit = Integer.MAX_VALUE;
+    private int offset;
+
+    /// @param columnName null for the first column
+    private record Condition(@Nullable String columnName, Predicate<String> predicate) {}
+
+    private RowFilter() {}
+
+    public static RowFilter parse(TokenCursor tokens) {
+        var filter = new RowFilter();
+        if (tokens.isAt("LIKE")) {
+            filter.alternatives = List.of(List.of(new Condition(null, parsePredicate(tokens))));
+        } else if (tokens.accept("WHERE")) {
+            filter.alternatives = parseAlternatives(tokens);
+        }
+        if (tokens.accept("ORDER BY")) {
+            filter.orderColumnName = tokens.parseIdentifier();
+            filter.descending = !tokens.accept("ASC") && tokens.accept("DESC");
+        }
+        if (tokens.accept("LIMIT")) {
+            filter.limit = tokens.parseInteger();
+            filter.offset = tokens.accept("OFFSET") ? tokens.parseInteger() : 0;
+        }
+        return filter;
+    }
+
+    private static List<List<Condition>> parseAlternatives(TokenCursor tokens) {
+        List<List<Condition>> alternatives = new ArrayList<>();
+        do {
+            List<Condition> conjunction = new ArrayList<>();
+            do {
+                conjunction.add(new Condition(tokens.parseIdentifier(), parsePredicate(tokens)));
+            } while (tokens.accept("AND"));
+            alternatives.add(conjunction);
+        } while (tokens.accept("OR"));
+        return alternatives;
+    }
+
+    private static Predicate<String> parsePredicate(TokenCursor tokens) {
+        if (tokens.accept("=")) {
+            return tokens.parseConstant()::equalsIgnoreCase;
+        }
+        if (tokens.accept("! =", "< >")) {
+            return Predicate.not(tokens.parseConstant()::equalsIgnoreCase);
+        }
+        boolean negated = tokens.accept("NOT");
+        if (tokens.accept("IN")) {
+            List<String> constants = tokens.parseParenthesizedList(tokens::parseConstant);
+            return text -> constants.stream().anyMatch(text::equalsIgnoreCase) != negated;
+        }
+        if (!tokens.accept("LIKE")) {
+            throw tokens.createError("=, !=, LIKE or IN");
+        }
+        Pattern pattern = compileLikePattern(tokens.parseString());
+        return text -> pattern.matcher(text).matches() != negated;
+    }
+
+    /// Each `%` starts an atomic group: the earliest match of a run is always sufficient, and backtracking into it
+    /// would take exponential time.
+    private static Pattern compileLikePattern(String like) {
+        var regex = new StringBuilder("(?>");
+        int[] codePoints = like.codePoints().toArray();
+        for (int index = 0; index < codePoints.length; index++) {
+            if (codePoints[index] == '%') {
+                regex.append(")(?>.*?");
+            } else if (codePoints[index] == '_') {
+                regex.append('.');
+            } else {
+                if (codePoints[index] == '\\' && index + 1 < codePoints.length) {
+                    index++;
+                }
+                regex.append(Pattern.quote(Character.toString(codePoints[index])));
+            }
+        }
+        return Pattern.compile(regex + "\\z)", Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL);
+    }
+
+    public List<@Nullable Object[]> selectRows(List<String> columnNames, List<@Nullable Object[]> rows) {
+        List<List<Predicate<@Nullable Object[]>>> predicates = alternatives.stream()
+                .map(conjunction -> conjunction.stream()
+                        .map(condition -> bindCondition(condition, columnNames))
+                        .toList())
+                .toList();
+        List<@Nullable Object[]> selected = new ArrayList<>(rows);
+        selected.removeIf(row -> predicates.stream()
+                .noneMatch(conjunction -> conjunction.stream().allMatch(predicate -> predicate.test(row))));
+        if (orderColumnName != null) {
+            int columnIndex = getColumnIndex(orderColumnName, columnNames);
+            int direction = descending ? -1 : 1;
+            selected.sort((left, right) -> direction * compareValues(left[columnIndex], right[columnIndex]));
+        }
+        return selected.subList(
+                Math.min(offset, selected.size()), (int) Math.min((long) offset + limit, selected.size()));
+    }
+
+    private static Predicate<@Nullable Object[]> bindCondition(Condition condition, List<String> columnNames) {
+        int columnIndex = condition.columnName() == null ? 0 : getColumnIndex(condition.columnName(), columnNames);
+        return row -> {
+            Object value = row[columnIndex];
+            return value != null && condition.predicate().test(Values.formatValue(value));
+        };
+    }
+
+    private static int compareValues(@Nullable Object left, @Nullable Object right) {
+        if (left == null || right == null) {
+            return Boolean.compare(left != null, right != null);
+        }
+        return left instanceof Number leftNumber && right instanceof Number rightNumber
+                ? Double.compare(leftNumber.doubleValue(), rightNumber.doubleValue())
+                : Values.formatValue(left).compareTo(Values.formatValue(right));
+    }
+
+    private static int getColumnIndex(String name, List<String> columnNames) {
+        int index = Iterables.indexOf(columnNames, name::equalsIgnoreCase);
+        if (index < 0) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY, "Unknown column '%s': expected one of %s".formatted(name, columnNames));
+        }
+        return index;
+    }
+}

@@ -1,0 +1,215 @@
+package io.cinder.sql.statement;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/// A position in the tokens of one statement, with the productions that all statement families share.
+///
+/// A *phrase* is a sequence of keywords or symbols separated by single spaces, such as `IF NOT EXISTS`.
+public final class TokenCursor {
+    private static final Splitter PHRASE_SPLITTER = Splitter.on(' ');
+    private static final int MAX_QUOTED_CHARACTERS = 40;
+
+    private final String sql;
+    private final List<Token> tokens;
+    private int index;
+
+    public TokenCursor(String sql) {
+        this.sql = sql;
+        this.tokens = Tokenizer.tokenize(sql);
+        for (Token token : tokens) {
+            if (token.matches(";")) {
+                throw Tokenizer.createSyntaxError(sql, token.startOffset(), "expected one statement per request");
+            }
+        }
+    }
+
+    public void rewind() {
+        index = 0;
+    }
+
+    public Token peekToken() {
+        return peekToken(0);
+    }
+
+    /// Returns the token `distance` positions ahead, or the `END` token.
+    public Token peekToken(int distance) {
+        return tokens.get(Math.min(index + distance, tokens.size() - 1));
+    }
+
+    public Token takeToken() {
+        return isAtEnd() ? peekToken() : tokens.get(index++);
+    }
+
+    public boolean isAtEnd() {
+        return peekToken().kind() == Token.Kind.END;
+    }
+
+    public boolean isAt(String phrase) {
+        int savedIndex = index;
+        boolean found = accept(phrase);
+        index = savedIndex;
+        return found;
+    }
+
+    /// Consumes the first of `phrases` that comes next, and returns whether there was one.
+    public boolean accept(String... phrases) {
+        int savedIndex = index;
+        for (String phrase : phrases) {
+            if (Iterables.all(PHRASE_SPLITTER.split(phrase), word -> takeToken().matches(word))) {
+                return true;
+            }
+            index = savedIndex;
+        }
+        return false;
+    }
+
+    public void expect(String... phrases) {
+        if (!accept(phrases)) {
+            throw createError(String.join(" or ", phrases));
+        }
+    }
+
+    /// Fails with `UNSUPPORTED` if one of `phrases` comes next.
+    public void refuse(String advice, String... phrases) {
+        for (String phrase : phrases) {
+            if (isAt(phrase)) {
+                throw new CinderException(ErrorCode.UNSUPPORTED, "%s is not supported: %s".formatted(phrase, advice));
+            }
+        }
+    }
+
+    public String parseIdentifier() {
+        if (!peekToken().isIdentifier()) {
+            throw createError("an identifier");
+        }
+        return takeToken().text();
+    }
+
+    public String parseString() {
+        if (peekToken().kind() != Token.Kind.STRING) {
+            throw createError("a quoted string");
+        }
+        return takeToken().text();
+    }
+
+    public String parseIdentifierOrString() {
+        return peekToken().kind() == Token.Kind.STRING ? parseString() : parseIdentifier();
+    }
+
+    /// Parses a string, a bare word or a signed number, and returns its text.
+    public String parseConstant() {
+        String sign = accept("-") ? "-" : "";
+        if (peekToken().kind() == Token.Kind.NUMBER) {
+            return sign + takeToken().text();
+        }
+        if (!sign.isEmpty() || !(peekToken().isIdentifier() || peekToken().kind() == Token.Kind.STRING)) {
+            throw createError("a constant");
+        }
+        return takeToken().text();
+    }
+
+    public int parseInteger() {
+        Integer value = peekToken().kind() == Token.Kind.NUMBER
+                ? Ints.tryParse(peekToken().text())
+                : null;
+        if (value == null) {
+            throw createError("an integer from 0 to " + Integer.MAX_VALUE);
+        }
+        index++;
+        return value;
+    }
+
+    public QualifiedName parseQualifiedName() {
+        String first = parseIdentifier();
+        return accept(".") ? new QualifiedName(first, parseIdentifier()) : new QualifiedName(null, first);
+    }
+
+    /// Parses one or more elements separated by commas.
+    public <T> List<T> parseList(Supplier<T> elementParser) {
+        List<T> elements = new ArrayList<>();
+        do {
+            elements.add(elementParser.get());
+        } while (accept(","));
+        return elements;
+    }
+
+    public <T> List<T> parseParenthesizedList(Supplier<T> elementParser) {
+        expect("(");
+        List<T> elements = parseList(elementParser);
+        expect(",", ")");
+        return elements;
+    }
+
+    /// Parses `("key" = "value", ...)` into a mutable map with lower-case keys.
+    public Map<String, String> parseProperties() {
+        Map<String, String> properties = new LinkedHashMap<>();
+        if (accept("( )")) {
+            return properties;
+        }
+        for (Map.Entry<String, String> property : parseParenthesizedList(this::parseProperty)) {
+            if (properties.put(property.getKey(), property.getValue()) != null) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT, "Property '%s' is set twice".formatted(property.getKey()));
+            }
+        }
+        return properties;
+    }
+
+    private Map.Entry<String, String> parseProperty() {
+        String key = parseString().toLowerCase(Locale.ROOT);
+        expect("=");
+        return Map.entry(key, parseConstant());
+    }
+
+    /// Consumes an expression and returns its source text. It ends before the first comma, closing parenthesis or one
+    /// of `terminatorPhrases` that is outside its own parentheses.
+    public String parseExpressionText(String... terminatorPhrases) {
+        int startIndex = index;
+        int depth = 0;
+        while (!isAtEnd()) {
+            if (depth == 0
+                    && (isAt(",") || isAt(")") || Stream.of(terminatorPhrases).anyMatch(this::isAt))) {
+                break;
+            }
+            Token token = takeToken();
+            if (token.matches("(")) {
+                depth++;
+            } else if (token.matches(")")) {
+                depth--;
+            }
+        }
+        if (index == startIndex) {
+            throw createError("an expression");
+        }
+        return sql.substring(
+                tokens.get(startIndex).startOffset(), tokens.get(index - 1).endOffset());
+    }
+
+    /// Consumes the rest of the statement and returns its source text.
+    public String takeRemainingText() {
+        int startOffset = peekToken().startOffset();
+        index = tokens.size() - 1;
+        return sql.substring(startOffset, peekToken().endOffset());
+    }
+
+    /// Returns a syntax error at the next token.
+    public CinderException createError(String expected) {
+        Token token = peekToken();
+        String source = sql.substring(token.startOffset(), token.endOffset());
+        String found = isAtEnd() ? "the end of the statement" : Ascii.truncate(source, MAX_QUOTED_CHARACTERS, "...");
+        return Tokenizer.createSyntaxError(
+                sql, token.startOffset(), "expected %s but found %s".formatted(expected, found));
+    }
+}

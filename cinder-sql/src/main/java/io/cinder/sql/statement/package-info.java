@@ -1,0 +1,5 @@
+/// The tokenizer and one parser per family of statements. Queries pass through as text, because Calcite parses them.
+@NullMarked
+package io.cinder.sql.statement;
+
+import org.jspecify.annotations.NullMarked;
