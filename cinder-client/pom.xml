@@ -11,4 +11,11 @@
 
   <artifactId>cinder-client</artifactId>
   <description>Java client.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
 </project>

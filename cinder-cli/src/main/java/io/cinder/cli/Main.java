@@ -1,0 +1,80 @@
+package io.cinder.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.cli.command.ClusterCommand;
+import io.cinder.cli.command.CredentialsCommand;
+import io.cinder.cli.command.LoadCommand;
+import io.cinder.cli.command.SqlCommand;
+import io.cinder.cli.support.Quantities;
+import io.cinder.client.ClientException;
+import io.cinder.core.error.CinderException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.AutoComplete.GenerateCompletion;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/// Parses the command line and runs one command. The exit code is 0 on success, 1 on failure and 2 on invalid usage.
+@Command(
+        name = "cinder",
+        description = "Exactly-once ingest for a replicated columnar store.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        usageHelpWidth = 110,
+        versionProvider = Main.VersionProvider.class,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            ClusterCommand.class,
+            LoadCommand.class,
+            SqlCommand.class,
+            CredentialsCommand.class,
+            GenerateCompletion.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .registerConverter(Duration.class, Quantities::parseDuration)
+                .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine));
+    }
+
+    /// Prints an expected failure as one message. Any other is a bug, and keeps its stack trace.
+    private static int reportFailure(Exception failure, CommandLine commandLine) throws Exception {
+        Throwable cause =
+                failure instanceof UncheckedIOException unchecked ? requireNonNull(unchecked.getCause()) : failure;
+        String message = switch (cause) {
+            // Its message is only the path; the class name states the cause.
+            case FileSystemException _ -> cause.getClass().getSimpleName() + ": " + cause.getMessage();
+            case CinderException _, ClientException _, IOException _, IllegalArgumentException _ -> cause.getMessage();
+            default -> throw failure;
+        };
+        commandLine.getErr().println("Error: " + message);
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "Cinder "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(not packaged)")
+            };
+        }
+    }
+}

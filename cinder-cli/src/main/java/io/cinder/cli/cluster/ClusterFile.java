@@ -1,0 +1,44 @@
+package io.cinder.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.cli.support.JsonText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The contents of `cluster.json`, through which other programs find a local cluster.
+record ClusterFile(String user, String password, List<Entry> processes) {
+    static final String NAME = "cluster.json";
+
+    /// @param pid of the latest start, and absent before the first
+    record Entry(
+            String name,
+            ProcessRole role,
+            @Nullable Long pid,
+            int httpPort,
+            @Nullable Integer mysqlPort,
+            String dataDirectory) {
+        Entry withPid(long newPid) {
+            return new Entry(name, role, newPid, httpPort, mysqlPort, dataDirectory);
+        }
+    }
+
+    static ClusterFile readFrom(Path directory) throws IOException {
+        return JsonText.parseValue(Files.readString(directory.resolve(NAME)), ClusterFile.class);
+    }
+
+    void writeTo(Path directory) throws IOException {
+        writePrivateFile(directory.resolve(NAME), JsonText.formatIndented(this) + "\n");
+    }
+
+    /// Atomically replaces `file` by one with mode 0600, which is the mode of a new temporary file.
+    static void writePrivateFile(Path file, String text) throws IOException {
+        Path temporaryFile = Files.createTempFile(requireNonNull(file.getParent()), null, null);
+        Files.writeString(temporaryFile, text);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

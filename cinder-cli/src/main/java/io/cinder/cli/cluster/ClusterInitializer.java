@@ -1,0 +1,119 @@
+package io.cinder.cli.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+
+/// Writes the configuration files of a new local cluster.
+final class ClusterInitializer {
+    static final String HOST = "127.0.0.1";
+    static final int PORTS_PER_PROCESS = 10;
+
+    private static final int MYSQL_PORT_OFFSET = 1;
+    private static final int INTERNAL_PORT_OFFSET = 2;
+    private static final int PORT_LIMIT = 1 << 16;
+
+    private final Path directory;
+    private final int basePort;
+    private final ClusterOptions options;
+    private final List<ClusterFile.Entry> processes = new ArrayList<>();
+
+    ClusterInitializer(Path directory, int basePort, ClusterOptions options) {
+        checkArgument(
+                options.nodeCount > 0 && options.coordinatorCount > 0,
+                "--nodes=%s and --coordinators=%s must be positive",
+                options.nodeCount,
+                options.coordinatorCount);
+        checkArgument(
+                basePort > 0 && basePort <= PORT_LIMIT - options.getPortCount(),
+                "--base-port=%s is outside 1..%s",
+                basePort,
+                PORT_LIMIT - options.getPortCount());
+        this.directory = directory;
+        this.basePort = basePort;
+        this.options = options;
+    }
+
+    void writeFiles() throws IOException {
+        addProcesses(ProcessRole.COORDINATOR, options.coordinatorCount);
+        var credentials = ClusterCredentials.generateRandom();
+        Map<String, String> sharedSettings = new HashMap<>(credentials.toSettings());
+        sharedSettings.put(
+                "coordinators",
+                processes.stream()
+                        .map(process -> process.name() + "=" + HOST + ":" + (process.httpPort() + INTERNAL_PORT_OFFSET))
+                        .collect(Collectors.joining(",")));
+        addProcesses(ProcessRole.NODE, options.nodeCount);
+        processes.forEach(ClusterInitializer::checkPortsAreFree);
+        for (ClusterFile.Entry process : processes) {
+            ProcessFiles files = ProcessFiles.of(directory, process.name());
+            MoreFiles.createParentDirectories(files.configFile());
+            MoreFiles.createParentDirectories(files.logFile());
+            ClusterFile.writePrivateFile(files.configFile(), formatSettings(process, sharedSettings));
+            ClusterFile.writePrivateFile(files.jvmOptionsFile(), JvmOptions.formatArgumentFile(process, options));
+        }
+        // This file marks the directory as initialized, so it comes last.
+        new ClusterFile("root", credentials.rootPassword(), processes).writeTo(directory);
+    }
+
+    private void addProcesses(ProcessRole role, int processCount) {
+        for (int number = 1; number <= processCount; number++) {
+            String name = role.getCommandName() + "-" + number;
+            int httpPort = basePort + PORTS_PER_PROCESS * processes.size();
+            Integer mysqlPort = role == ProcessRole.NODE ? httpPort + MYSQL_PORT_OFFSET : null;
+            processes.add(new ClusterFile.Entry(
+                    name,
+                    role,
+                    null,
+                    httpPort,
+                    mysqlPort,
+                    directory.resolve("data", name).toString()));
+        }
+    }
+
+    /// Fails before the ports are stored, so that the same directory can be used with another base port.
+    private static void checkPortsAreFree(ClusterFile.Entry process) {
+        for (int port = process.httpPort(); port <= process.httpPort() + INTERNAL_PORT_OFFSET; port++) {
+            checkArgument(
+                    PortRange.isPortFree(port),
+                    "Port %s for %s is not available; choose another --base-port",
+                    port,
+                    process.name());
+        }
+    }
+
+    private String formatSettings(ClusterFile.Entry process, Map<String, String> sharedSettings) throws IOException {
+        var settings = new Properties();
+        sharedSettings.forEach(settings::setProperty);
+        settings.setProperty("name", process.name());
+        settings.setProperty("data-directory", process.dataDirectory());
+        settings.setProperty("http-port", String.valueOf(process.httpPort()));
+        settings.setProperty("internal-port", String.valueOf(process.httpPort() + INTERNAL_PORT_OFFSET));
+        if (process.role() == ProcessRole.NODE) {
+            settings.setProperty("mysql-port", String.valueOf(process.mysqlPort()));
+            if (options.importDirectory != null) {
+                settings.setProperty(
+                        "import-directory",
+                        options.importDirectory.toAbsolutePath().toString());
+            }
+            options.nodeSettings.forEach(settings::setProperty);
+        } else {
+            options.coordinatorSettings.forEach(settings::setProperty);
+        }
+        var text = new StringWriter();
+        settings.store(
+                text,
+                "'cinder %s --help' describes the settings."
+                        .formatted(process.role().getCommandName()));
+        return text.toString();
+    }
+}

@@ -1,0 +1,58 @@
+package io.cinder.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// The size and settings of a new local cluster. A command declares it as a `@Mixin`; a test assigns its fields.
+public final class ClusterOptions {
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
+    public int nodeCount = 4;
+
+    @Option(names = "--coordinators", paramLabel = "COUNT", description = "Number of coordinators.")
+    public int coordinatorCount = 3;
+
+    @Option(
+            names = "--import-dir",
+            paramLabel = "PATH",
+            description = "Directory under which file:// paths of file loads must lie.")
+    public @Nullable Path importDirectory;
+
+    @Option(
+            names = "--node-heap-mb",
+            paramLabel = "MIB",
+            description = "Heap of each node. By default, the nodes share a quarter of the machine's memory.")
+    public @Nullable Integer nodeHeapMebibytes;
+
+    @Option(
+            names = "--coordinator-heap-mb",
+            paramLabel = "MIB",
+            description = "Heap of each coordinator, whose labels are on disk.")
+    public int coordinatorHeapMebibytes = 512;
+
+    @Option(
+            names = "--jvm-option",
+            paramLabel = "FLAG",
+            description = "Extra JVM flag for all processes. {name} becomes the name of the process.")
+    public List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--node-setting",
+            paramLabel = "KEY=VALUE",
+            description = "Extra setting of each node; see 'cinder node --help'.")
+    public Map<String, String> nodeSettings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--coordinator-setting",
+            paramLabel = "KEY=VALUE",
+            description = "Extra setting of each coordinator.")
+    public Map<String, String> coordinatorSettings = new LinkedHashMap<>();
+
+    int getPortCount() {
+        return ClusterInitializer.PORTS_PER_PROCESS * (nodeCount + coordinatorCount);
+    }
+}

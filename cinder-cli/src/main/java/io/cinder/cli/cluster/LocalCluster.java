@@ -1,0 +1,183 @@
+package io.cinder.cli.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.RawResponse;
+import io.cinder.cli.support.Waits;
+import io.cinder.client.ClientConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The processes of a cluster directory. It keeps `cluster.json` current as they start.
+public final class LocalCluster {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+    /// Elections and repairs take seconds; the rest allows for a saturated machine.
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path directory;
+    private final ClientConfig clientConfig;
+    private final List<LocalProcess> processes;
+
+    private LocalCluster(Path directory, ClusterFile file, ProcessLifetime lifetime) {
+        this.directory = directory;
+        clientConfig = ClientConfig.of(
+                file.processes().stream()
+                        .filter(entry -> entry.role() == ProcessRole.NODE)
+                        .map(LocalProcess::createUrl)
+                        .toList(),
+                file.user(),
+                file.password());
+        String authorization = clientConfig.formatAuthorization();
+        processes = file.processes().stream()
+                .map(entry -> new LocalProcess(
+                        entry,
+                        ProcessFiles.of(directory, entry.name()),
+                        lifetime,
+                        authorization,
+                        this::writeClusterFile))
+                .toList();
+    }
+
+    public static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(ClusterFile.NAME));
+    }
+
+    /// Writes the configuration of a new cluster, and starts nothing.
+    public static void initializeDirectory(Path directory, int basePort, ClusterOptions options) throws IOException {
+        checkArgument(!existsIn(directory), "Directory %s already holds a cluster", directory);
+        new ClusterInitializer(Files.createDirectories(directory).toRealPath(), basePort, options).writeFiles();
+    }
+
+    public static LocalCluster open(Path directory, ProcessLifetime lifetime) throws IOException {
+        checkArgument(
+                existsIn(directory),
+                "Directory %s has no cluster.json; 'cinder cluster start --dir %s' creates a cluster",
+                directory,
+                directory);
+        return new LocalCluster(directory.toRealPath(), ClusterFile.readFrom(directory), lifetime);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /// Returns the URLs of all nodes and the credentials of user root.
+    public ClientConfig getClientConfig() {
+        return clientConfig;
+    }
+
+    public List<LocalProcess> getProcesses() {
+        return processes;
+    }
+
+    public List<LocalProcess> getNodes() {
+        return selectProcesses(ProcessRole.NODE);
+    }
+
+    public List<LocalProcess> getCoordinators() {
+        return selectProcesses(ProcessRole.COORDINATOR);
+    }
+
+    /// Starts the stopped processes, and returns when the cluster accepts loads.
+    public void start() {
+        // A restarted coordinator needs its peers to become ready, so all are launched before the first wait.
+        launchAll();
+        waitUntilReady();
+    }
+
+    public void launchAll() {
+        processes.forEach(LocalProcess::launch);
+    }
+
+    /// Waits until the cluster accepts loads. It does not wait for paused processes.
+    public void waitUntilReady() {
+        List<LocalProcess> unpaused =
+                processes.stream().filter(process -> !process.isPaused()).toList();
+        unpaused.forEach(LocalProcess::waitUntilReady);
+        long nodeCount = unpaused.stream()
+                .filter(process -> process.getRole() == ProcessRole.NODE)
+                .count();
+        Waits.waitUntil(
+                "%d nodes are alive".formatted(nodeCount),
+                RECOVERY_TIMEOUT,
+                () -> countAliveNodes(fetchStatus()) >= nodeCount);
+    }
+
+    /// Stops the nodes before the coordinators, so that their running loads can commit.
+    public void stop() {
+        for (List<LocalProcess> group : List.of(getNodes(), getCoordinators())) {
+            group.forEach(LocalProcess::requestStop);
+            group.forEach(LocalProcess::stop);
+        }
+    }
+
+    /// Sends SIGKILL to all processes at once, and waits for their exits.
+    public void killAll() {
+        processes.forEach(LocalProcess::requestKill);
+        processes.forEach(LocalProcess::kill);
+    }
+
+    /// Returns the body of `GET /api/cluster` from the first node that answers, or a missing node if none does.
+    public JsonNode fetchStatus() {
+        return getNodes().stream()
+                .filter(node -> node.isRunning() && !node.isPaused())
+                .map(node -> node.getHttpClient().sendRequest(RawRequest.ofGet("/api/cluster"), STATUS_TIMEOUT))
+                .filter(RawResponse::hasSucceeded)
+                .map(RawResponse::parseJson)
+                .findFirst()
+                .orElse(MissingNode.getInstance());
+    }
+
+    /// Waits until a coordinator leads, and returns it.
+    public LocalProcess findLeader() {
+        List<LocalProcess> leaders = new ArrayList<>();
+        Waits.waitUntil("a coordinator leads", RECOVERY_TIMEOUT, () -> {
+            String leaderName = fetchStatus().path("leader").asText();
+            return leaders.addAll(processes.stream()
+                    .filter(process -> process.getName().equals(leaderName))
+                    .toList());
+        });
+        return leaders.getFirst();
+    }
+
+    /// Waits until all nodes are alive and no replica lags.
+    public void waitUntilCaughtUp() {
+        Waits.waitUntil("all nodes are alive and laggingReplicaCount=0", RECOVERY_TIMEOUT, () -> {
+            JsonNode status = fetchStatus();
+            return countAliveNodes(status) == getNodes().size()
+                    && status.path("laggingReplicaCount").asLong() == 0;
+        });
+    }
+
+    private List<LocalProcess> selectProcesses(ProcessRole role) {
+        return processes.stream().filter(process -> process.getRole() == role).toList();
+    }
+
+    private synchronized void writeClusterFile() {
+        try {
+            new ClusterFile(
+                            clientConfig.user(),
+                            clientConfig.password(),
+                            processes.stream().map(LocalProcess::getEntry).toList())
+                    .writeTo(directory);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static long countAliveNodes(JsonNode status) {
+        return status.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("state").asText().equals("ALIVE"))
+                .count();
+    }
+}

@@ -1,0 +1,31 @@
+package io.cinder.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// Reads `/proc/PID/status`. It is empty for a process that has exited, and on systems other than Linux.
+public final class ProcessStatistics {
+    private static final Pattern PEAK_RESIDENT_SIZE = Pattern.compile("VmHWM:\\s*(\\d+) kB");
+
+    private ProcessStatistics() {}
+
+    public static long getPeakResidentBytes(long pid) {
+        Matcher matcher = PEAK_RESIDENT_SIZE.matcher(readStatus(pid));
+        return matcher.find() ? Long.parseLong(matcher.group(1)) << 10 : 0;
+    }
+
+    static boolean isStopped(long pid) {
+        return readStatus(pid).contains("State:\tT");
+    }
+
+    private static String readStatus(long pid) {
+        try {
+            return Files.readString(Path.of("/proc", String.valueOf(pid), "status"));
+        } catch (IOException _) {
+            return "";
+        }
+    }
+}

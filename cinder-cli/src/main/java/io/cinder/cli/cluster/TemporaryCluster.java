@@ -1,0 +1,60 @@
+package io.cinder.cli.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/// Owns a [LocalCluster] in a temporary directory, on free ports. Its processes never outlive this JVM.
+public final class TemporaryCluster implements Closeable {
+    private final LocalCluster cluster;
+    private final PortRange ports;
+    private final Thread shutdownHook = new Thread(this::destroyCluster);
+    private volatile boolean directoryKept;
+
+    private TemporaryCluster(LocalCluster cluster, PortRange ports) {
+        this.cluster = cluster;
+        this.ports = ports;
+    }
+
+    /// Returns when the cluster accepts loads.
+    public static TemporaryCluster start(ClusterOptions options) throws IOException {
+        PortRange ports = PortRange.reservePorts(options.getPortCount());
+        Path directory = Files.createTempDirectory("cinder-");
+        LocalCluster.initializeDirectory(directory, ports.getBasePort(), options);
+        var temporary = new TemporaryCluster(LocalCluster.open(directory, ProcessLifetime.ATTACHED), ports);
+        Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
+        try {
+            temporary.cluster.start();
+            return temporary;
+        } catch (RuntimeException failure) {
+            temporary.keepDirectory();
+            temporary.close();
+            throw failure;
+        }
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    /// Leaves the logs and data for diagnosis, and returns their directory.
+    public Path keepDirectory() {
+        directoryKept = true;
+        return cluster.getDirectory();
+    }
+
+    @Override
+    public void close() throws IOException {
+        destroyCluster();
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        ports.close();
+    }
+
+    private synchronized void destroyCluster() {
+        cluster.killAll();
+        if (!directoryKept) {
+            Directories.deleteTree(cluster.getDirectory());
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.cinder.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.cluster.ProcessLifetime;
+import io.cinder.cli.cluster.ProcessRole;
+import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.support.TextTable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// `cinder cluster start`, `status` and `stop`.
+@Command(
+        name = "cluster",
+        description = "Manage a local cluster with one process per member.",
+        subcommands = {ClusterCommand.Start.class, ClusterCommand.Status.class, ClusterCommand.Stop.class})
+public final class ClusterCommand {
+    @SuppressWarnings("NullAway.Init") // picocli assigns the required option.
+    abstract static class Subcommand extends BaseCommand {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Directory of the cluster.")
+        Path directory;
+
+        LocalCluster openCluster() throws IOException {
+            return LocalCluster.open(directory, ProcessLifetime.DETACHED);
+        }
+    }
+
+    @Command(
+            name = "start",
+            description =
+                    "Create a cluster, or start the stopped processes of an existing one with their earlier settings. Returns when it accepts loads.")
+    static final class Start extends Subcommand {
+        @Option(names = "--base-port", paramLabel = "PORT", description = "First port; each process gets 10.")
+        int basePort = 8030;
+
+        @Mixin
+        ClusterOptions options = new ClusterOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            Path lockPath = Files.createDirectories(directory).resolve("start.lock");
+            LocalCluster cluster;
+            // Concurrent commands would otherwise launch a process twice, and store the PID of the one that fails.
+            try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = lockFile.lock()) {
+                if (LocalCluster.existsIn(directory)) {
+                    getOutput().println("Using the existing settings in " + directory.resolve("conf"));
+                } else {
+                    LocalCluster.initializeDirectory(directory, basePort, options);
+                }
+                cluster = openCluster();
+                cluster.launchAll();
+            }
+            cluster.waitUntilReady();
+            printProcesses(cluster, getOutput());
+            getOutput()
+                    .printf(
+                            "%nThe cluster accepts loads. The password of user root is in %s%n",
+                            directory.resolve("cluster.json"));
+            return 0;
+        }
+    }
+
+    @Command(name = "status", description = "Show the processes of a cluster.")
+    static final class Status extends Subcommand {
+        @Override
+        public Integer call() throws IOException {
+            LocalCluster cluster = openCluster();
+            printProcesses(cluster, getOutput());
+            JsonNode status = cluster.fetchStatus();
+            getOutput()
+                    .printf(
+                            "%nLeader: %s. Lagging replicas: %s.%n",
+                            status.path("leader").asText("unknown"),
+                            status.path("laggingReplicaCount").asText("unknown"));
+            return 0;
+        }
+    }
+
+    @Command(name = "stop", description = "Stop the processes of a cluster, and keep its data.")
+    static final class Stop extends Subcommand {
+        @Override
+        public Integer call() throws IOException {
+            openCluster().stop();
+            getOutput().println("Stopped the cluster in " + directory);
+            return 0;
+        }
+    }
+
+    private static void printProcesses(LocalCluster cluster, PrintWriter output) {
+        var table = new TextTable(List.of("Name", "State", "PID", "HTTP", "MySQL port"));
+        for (LocalProcess process : cluster.getProcesses()) {
+            table.addRow(List.of(
+                    process.getName(),
+                    describeState(process),
+                    process.isRunning() ? process.getPid() : "",
+                    process.getHttpUrl(),
+                    process.getRole() == ProcessRole.NODE ? process.getMysqlPort() : ""));
+        }
+        table.printTo(output);
+    }
+
+    private static String describeState(LocalProcess process) {
+        if (!process.isRunning()) {
+            return "stopped";
+        }
+        if (process.isPaused()) {
+            return "paused";
+        }
+        return process.isReady() ? "ready" : "not ready";
+    }
+}

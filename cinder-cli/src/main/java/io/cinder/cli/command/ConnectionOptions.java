@@ -1,0 +1,60 @@
+package io.cinder.cli.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.ProcessLifetime;
+import io.cinder.client.ClientConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// The options that select an existing cluster. The password has no flag, because other users can read a command line.
+public final class ConnectionOptions {
+    private static final String PASSWORD_VARIABLE = "CINDER_PASSWORD";
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Directory of a local cluster, which supplies URLs and credentials.")
+    @Nullable
+    Path directory;
+
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            description = "HTTP URLs of nodes. The password is read from " + PASSWORD_VARIABLE + ".")
+    List<URI> nodeUrls = new ArrayList<>();
+
+    @Option(names = "--user", paramLabel = "NAME", description = "User for --url.")
+    String user = "root";
+
+    public boolean isSpecified() {
+        return directory != null || !nodeUrls.isEmpty();
+    }
+
+    public Optional<LocalCluster> openLocalCluster() throws IOException {
+        checkArgument((directory != null) == nodeUrls.isEmpty(), "Specify the cluster with either --dir or --url");
+        return directory == null
+                ? Optional.empty()
+                : Optional.of(LocalCluster.open(directory, ProcessLifetime.DETACHED));
+    }
+
+    public ClientConfig createClientConfig() throws IOException {
+        return openLocalCluster()
+                .map(LocalCluster::getClientConfig)
+                .orElseGet(() -> ClientConfig.of(nodeUrls, user, readPassword()));
+    }
+
+    private String readPassword() {
+        String password = System.getenv(PASSWORD_VARIABLE);
+        checkArgument(password != null, "Set %s to the password of user %s", PASSWORD_VARIABLE, user);
+        return password;
+    }
+}

@@ -1,0 +1,145 @@
+package io.cinder.cli.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.cinder.cli.support.BaseCommand;
+import io.cinder.client.CinderClient;
+import io.cinder.client.ClientConfig;
+import io.cinder.client.ClientException;
+import io.cinder.client.Push;
+import io.cinder.client.PushResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// `cinder load`.
+@Command(
+        name = "load",
+        description = "Load each file as one atomic batch. A rerun skips the files that are already loaded.")
+public final class LoadCommand extends BaseCommand {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(names = "--table", required = true, paramLabel = "DATABASE.TABLE", description = "Target table.")
+    @Nullable
+    String qualifiedTable;
+
+    @Option(
+            names = "--label",
+            paramLabel = "LABEL",
+            description = "Label of a single file. By default, a hash of the table, the file name and the content.")
+    @Nullable
+    String label;
+
+    @Option(
+            names = {"-o", "--option"},
+            paramLabel = "NAME=VALUE",
+            description =
+                    "Load option, such as format=csv_with_names. The file extension sets the default format and compression.")
+    Map<String, String> options = new LinkedHashMap<>();
+
+    @Option(names = "--parallelism", paramLabel = "COUNT", description = "Number of files in progress.")
+    int parallelism = 4;
+
+    @Option(
+            names = "--retry-timeout",
+            defaultValue = "2m",
+            paramLabel = "DURATION",
+            description = "How long to retry each file.")
+    Duration retryTimeout = Duration.ZERO;
+
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files to load.")
+    List<Path> files = new ArrayList<>();
+
+    private enum Outcome {
+        LOADED,
+        SKIPPED,
+        FAILED
+    }
+
+    private record FileReport(Path file, Outcome outcome, String detail) {}
+
+    @Override
+    public Integer call() throws IOException {
+        List<String> nameParts = Splitter.on('.').splitToList(requireNonNull(qualifiedTable));
+        checkArgument(nameParts.size() == 2, "Invalid --table=%s: expected DATABASE.TABLE", qualifiedTable);
+        checkArgument(label == null || files.size() == 1, "--label names one file, but fileCount=%s", files.size());
+        checkArgument(parallelism > 0, "--parallelism=%s is not positive", parallelism);
+        // A retry reads the file again, which a pipe does not allow.
+        files.forEach(file -> checkArgument(Files.isRegularFile(file), "%s is missing or not a regular file", file));
+
+        ClientConfig config = connection.createClientConfig();
+        Multiset<Outcome> outcomes = EnumMultiset.create(Outcome.class);
+        try (var client = new CinderClient(config.withTimeouts(config.attemptTimeout(), retryTimeout))) {
+            files.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            parallelism, file -> loadFile(client, nameParts.getFirst(), nameParts.getLast(), file)))
+                    .forEach(report -> {
+                        outcomes.add(report.outcome());
+                        getOutput()
+                                .printf(
+                                        "[%d/%d] %s %s: %s%n",
+                                        outcomes.size(),
+                                        files.size(),
+                                        report.outcome(),
+                                        report.file(),
+                                        report.detail());
+                    });
+        }
+        getOutput()
+                .printf(
+                        "%d loaded, %d skipped, %d failed%n",
+                        outcomes.count(Outcome.LOADED),
+                        outcomes.count(Outcome.SKIPPED),
+                        outcomes.count(Outcome.FAILED));
+        return outcomes.contains(Outcome.FAILED) ? 1 : 0;
+    }
+
+    private FileReport loadFile(CinderClient client, String database, String table, Path path) {
+        var file = new LoadFile(path);
+        Map<String, String> fileOptions = file.inferOptions();
+        fileOptions.putAll(options);
+        try {
+            Push push = Push.ofFile(database, table, label != null ? label : file.deriveLabel(table), path);
+            return describeResult(path, client.pushBatch(push.withOptions(fileOptions)));
+        } catch (ClientException failure) {
+            String advice = failure.isRetryable() ? " (it is safe to run this command again)" : "";
+            return new FileReport(path, Outcome.FAILED, failure.getMessage() + advice);
+        } catch (IOException failure) {
+            return new FileReport(path, Outcome.FAILED, failure.toString());
+        }
+    }
+
+    private static FileReport describeResult(Path file, PushResult result) {
+        String identity = "label %s, transaction %d".formatted(result.label(), result.transactionId());
+        if (result.dataRemoved()) {
+            return new FileReport(
+                    file,
+                    Outcome.FAILED,
+                    "DataRemoved: loaded earlier (%s), and rows of the table were removed since; a new --label loads it again"
+                            .formatted(identity));
+        }
+        if (result.duplicate()) {
+            return new FileReport(file, Outcome.SKIPPED, "already loaded (%s)".formatted(identity));
+        }
+        return new FileReport(
+                file,
+                Outcome.LOADED,
+                "%d rows, %d rejected (%s)".formatted(result.loadedRowCount(), result.rejectedRowCount(), identity));
+    }
+}

@@ -1,0 +1,96 @@
+package io.cinder.cli.support;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/// A pool of plain HTTP connections to one process, for workloads and tests. Thread-safe; every call blocks.
+///
+/// Unlike the JDK's client, it never repeats a request, can stall or truncate a body at any byte, and writes a native
+/// buffer to the socket from the calling thread, without a copy.
+public final class RawHttpClient implements AutoCloseable {
+    private final URI url;
+    private final String authorization;
+    private final Queue<RawConnection> idleConnections = new ConcurrentLinkedQueue<>();
+
+    public RawHttpClient(URI url, String authorization) {
+        checkArgument(
+                "http".equals(url.getScheme()) && url.getPort() > 0, "Invalid url=%s: expected http://HOST:PORT", url);
+        this.url = url;
+        this.authorization = authorization;
+    }
+
+    public RawResponse sendRequest(RawRequest request, Duration timeout) {
+        return sendInTwoParts(request, request.body().remaining(), () -> true, timeout);
+    }
+
+    /// Sends the first `prefixBytes` of the body, then ends the stream.
+    public RawResponse sendTruncated(RawRequest request, int prefixBytes, Duration timeout) {
+        return sendInTwoParts(request, prefixBytes, () -> false, timeout);
+    }
+
+    /// Sends the first `prefixBytes` of the body and calls `shouldContinue`, which may block to stall the upload.
+    public RawResponse sendInTwoParts(
+            RawRequest request, int prefixBytes, BooleanSupplier shouldContinue, Duration timeout) {
+        RawConnection connection = acquireConnection();
+        // A blocking write has no timeout of its own; closing the socket ends it.
+        Future<?> timer =
+                ForkJoinPool.commonPool().schedule(connection::close, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        ByteBuffer body = request.body().slice();
+        boolean reusable = false;
+        try {
+            connection.startRequest(request, authorization, body.slice(0, prefixBytes));
+            if (!shouldContinue.getAsBoolean()) {
+                connection.truncateRequest();
+                return connection.readResponse();
+            }
+            connection.finishRequest(request, body.position(prefixBytes));
+            RawResponse response = connection.readResponse();
+            reusable = connection.isOpen();
+            return response;
+        } catch (IOException failure) {
+            // The process has probably stopped, so its other connections would fail too.
+            close();
+            return RawResponse.ofFailure(
+                    connection.isOpen()
+                            ? failure
+                            : new SocketTimeoutException("No response from %s within %s".formatted(url, timeout)));
+        } finally {
+            if (timer.cancel(false) && reusable) {
+                idleConnections.add(connection);
+            } else {
+                connection.close();
+            }
+        }
+    }
+
+    /// Closes the idle connections. A later request opens a new one.
+    @Override
+    public void close() {
+        for (RawConnection connection = idleConnections.poll();
+                connection != null;
+                connection = idleConnections.poll()) {
+            connection.close();
+        }
+    }
+
+    private RawConnection acquireConnection() {
+        RawConnection idleConnection = idleConnections.poll();
+        try {
+            return idleConnection != null ? idleConnection : new RawConnection(url);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

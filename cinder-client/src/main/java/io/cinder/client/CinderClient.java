@@ -1,0 +1,144 @@
+package io.cinder.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Sends requests to the nodes of one cluster, with retries and failover. Thread-safe; every call blocks.
+///
+/// A call that fails throws [ClientException].
+public final class CinderClient implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 5_000_000;
+    private static final long INITIAL_BACKOFF_MILLIS = 20;
+
+    /// About the duration of a coordinator election.
+    private static final long MAX_BACKOFF_MILLIS = 1_000;
+
+    private final ClientConfig config;
+    private final HttpClient httpClient;
+    private final NodeSelector nodes;
+
+    public CinderClient(ClientConfig config) {
+        this(config, HttpClient.newBuilder());
+    }
+
+    /// @param httpClientBuilder supplies the TLS and proxy settings
+    public CinderClient(ClientConfig config, HttpClient.Builder httpClientBuilder) {
+        this.config = config;
+        httpClient = httpClientBuilder
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(CONNECT_TIMEOUT)
+                .build();
+        nodes = new NodeSelector(config.nodeUrls());
+    }
+
+    /// Returns once the batch is durable and visible. All attempts carry the same label, so it loads once.
+    public PushResult pushBatch(Push push) {
+        String path = "/api/%s/%s/loads/%s"
+                .formatted(
+                        encodeComponent(push.database()), encodeComponent(push.table()), encodeComponent(push.label()));
+        Duration timeout =
+                config.attemptTimeout().plusSeconds(push.body().contentLength() / MIN_UPLOAD_BYTES_PER_SECOND);
+        HttpRequest.Builder request = createRequest().timeout(timeout).PUT(push.body());
+        push.options().forEach(request::header);
+        return sendWithRetries(path, request, ResponseParser::parsePushResult, ClientException::isRetryable);
+    }
+
+    /// Returns `VISIBLE` for a committed label, and otherwise a state such as `PREPARE` or `UNKNOWN`.
+    public String getLabelState(String database, String label) {
+        String path = "/api/%s/get_load_state?label=%s".formatted(encodeComponent(database), encodeComponent(label));
+        return sendWithRetries(
+                path, createRequest(), body -> body.path("state").asText(), ClientException::isRetryable);
+    }
+
+    /// Runs a statement that is safe to repeat, and repeats it after any retryable error.
+    public SqlResult executeQuery(@Nullable String database, String sql) {
+        return executeSql(database, sql, ClientException::isRetryable);
+    }
+
+    /// Runs a statement at most once: it is repeated only if it was not sent.
+    public SqlResult executeStatement(@Nullable String database, String sql) {
+        return executeSql(database, sql, failure -> failure.getCode().equals(ClientException.CONNECTION_FAILED));
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    private SqlResult executeSql(@Nullable String database, String sql, Predicate<ClientException> shouldRetry) {
+        String path = database == null ? "/api/sql" : "/api/sql?database=" + encodeComponent(database);
+        return sendWithRetries(
+                path, createRequest().POST(BodyPublishers.ofString(sql)), ResponseParser::parseSqlResult, shouldRetry);
+    }
+
+    private HttpRequest.Builder createRequest() {
+        return HttpRequest.newBuilder()
+                .header("Authorization", config.formatAuthorization())
+                .timeout(config.attemptTimeout());
+    }
+
+    private <T> T sendWithRetries(
+            String path,
+            HttpRequest.Builder request,
+            Function<JsonNode, T> parseResult,
+            Predicate<ClientException> shouldRetry) {
+        long startNanos = System.nanoTime();
+        try {
+            for (long backoffMillis = INITIAL_BACKOFF_MILLIS;
+                    ;
+                    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+                try {
+                    return parseResult.apply(ResponseParser.parseBody(sendAttempt(path, request)));
+                } catch (ClientException failure) {
+                    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+                    if (!shouldRetry.test(failure) || elapsed.compareTo(config.retryTimeout()) >= 0) {
+                        throw failure;
+                    }
+                }
+                // The jitter separates the retries of clients that failed together.
+                Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+            }
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw new ClientException(ClientException.NO_RESPONSE, "Interrupted during " + path, true, interruption);
+        }
+    }
+
+    private HttpResponse<byte[]> sendAttempt(String path, HttpRequest.Builder request) throws InterruptedException {
+        URI nodeUrl = nodes.selectNode();
+        try {
+            HttpResponse<byte[]> response =
+                    httpClient.send(request.uri(nodeUrl.resolve(path)).build(), BodyHandlers.ofByteArray());
+            nodes.recordSuccess(nodeUrl);
+            return response;
+        } catch (ConnectException | HttpConnectTimeoutException failure) {
+            nodes.recordFailure(nodeUrl);
+            throw new ClientException(ClientException.CONNECTION_FAILED, "Cannot connect to " + nodeUrl, true, failure);
+        } catch (IOException failure) {
+            nodes.recordFailure(nodeUrl);
+            throw new ClientException(
+                    ClientException.NO_RESPONSE, "No response from %s: %s".formatted(nodeUrl, failure), true, failure);
+        }
+    }
+
+    private static String encodeComponent(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,36 @@
+package io.cinder.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileNotFoundException;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.Map;
+
+/// One labelled batch.
+///
+/// @param body publishes the same bytes for each attempt
+/// @param options load options by header name, such as `format` or `column_separator`
+public record Push(String database, String table, String label, BodyPublisher body, Map<String, String> options) {
+    public Push {
+        options = Map.copyOf(options);
+    }
+
+    public static Push ofBytes(String database, String table, String label, byte[] body) {
+        return new Push(database, table, label, BodyPublishers.ofByteArray(body), Map.of());
+    }
+
+    public static Push ofText(String database, String table, String label, String body) {
+        return ofBytes(database, table, label, body.getBytes(UTF_8));
+    }
+
+    /// Streams `file`, which must not change until the push has ended.
+    public static Push ofFile(String database, String table, String label, Path file) throws FileNotFoundException {
+        return new Push(database, table, label, BodyPublishers.ofFile(file), Map.of());
+    }
+
+    public Push withOptions(Map<String, String> options) {
+        return new Push(database, table, label, body, options);
+    }
+}

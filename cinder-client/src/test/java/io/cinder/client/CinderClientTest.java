@@ -1,0 +1,126 @@
+package io.cinder.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CinderClientTest {
+    private static final Response SUCCESS = new Response(200, "{'Status':'Success','TxnId':7,'NumberLoadedRows':1}");
+    private static final Response DUPLICATE =
+            new Response(200, "{'Status':'Label Already Exists','ExistingJobStatus':'FINISHED','TxnId':7}");
+    private static final Response OVERLOADED =
+            new Response(503, "{'Status':'Fail','ErrorCode':'OVERLOADED','Retryable':true}");
+    private static final Response LOST = new Response(0, "");
+    private static final Push PUSH = Push.ofText("retail", "sales", "a", "1\n");
+
+    private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
+    private final Queue<String> requests = new ConcurrentLinkedQueue<>();
+    private HttpServer server;
+    private ClientConfig config;
+
+    private record Response(int status, String body) {}
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answerRequest);
+        server.start();
+        config = ClientConfig.of(List.of(createUrl(server.getAddress().getPort())), "root", "password");
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void keepsLabelAndBodyAcrossRefusalAndLostResponse() {
+        responses.addAll(List.of(OVERLOADED, LOST, DUPLICATE));
+        try (var client = new CinderClient(config)) {
+            assertThat(client.pushBatch(PUSH).duplicate()).isTrue();
+        }
+        assertThat(requests).hasSize(3).containsOnly("a 1\n");
+    }
+
+    @Test
+    void failsOverFromNodeThatNeverAnswers() throws IOException {
+        responses.addAll(Collections.nCopies(20, SUCCESS));
+        try (var silentNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                var client = new CinderClient(config.withNodeUrls(List.of(
+                                createUrl(silentNode.getLocalPort()),
+                                config.nodeUrls().getFirst()))
+                        .withTimeouts(Duration.ofMillis(500), Duration.ofMinutes(1)))) {
+            assertThat(client.pushBatch(PUSH).transactionId()).isEqualTo(7);
+            assertThat(client.pushBatch(PUSH).transactionId()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void reportsLabelConflictWithoutRetry() {
+        responses.add(new Response(409, "{'Status':'Fail','ErrorCode':'LABEL_CONFLICT','Retryable':false}"));
+        try (var client = new CinderClient(config)) {
+            assertThatThrownBy(() -> client.pushBatch(PUSH)).hasMessageStartingWith("LABEL_CONFLICT");
+        }
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
+    void repeatsQueryButNotStatementAfterLostResponse() {
+        responses.addAll(List.of(LOST, LOST, new Response(200, "{'columns':[],'rows':[[1,null,'2.50',true]]}")));
+        try (var client = new CinderClient(config)) {
+            assertThatThrownBy(() -> client.executeStatement(null, "DROP DATABASE retail"))
+                    .hasMessageStartingWith("NO_RESPONSE");
+            assertThat(client.executeQuery(null, "SELECT").rows())
+                    .containsExactly(Arrays.asList(1L, null, "2.50", true));
+        }
+        assertThat(requests).containsExactly("sql DROP DATABASE retail", "sql SELECT", "sql SELECT");
+    }
+
+    @Test
+    void batchKeepsItsPayloadAfterFailedFlush() {
+        responses.addAll(List.of(OVERLOADED, DUPLICATE, SUCCESS, SUCCESS));
+        try (var client = new CinderClient(config.withTimeouts(Duration.ofMinutes(1), Duration.ZERO));
+                var writer =
+                        new BatchingWriter(client, new BatchingWriter.Config("retail", "sales", "day", 4, Map.of()))) {
+            writer.writeRecord("1");
+            assertThatThrownBy(writer::flush).hasMessageStartingWith("OVERLOADED");
+            List.of("2", "3", "4").forEach(writer::writeRecord);
+        }
+        assertThat(requests).containsExactly("day-1 1\n", "day-1 1\n", "day-2 2\n3\n", "day-3 4\n");
+    }
+
+    private void answerRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            String resource = exchange.getRequestURI().getPath().replaceAll(".*/", "");
+            requests.add(resource + " " + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            Response response = responses.remove();
+            if (!response.equals(LOST)) {
+                exchange.sendResponseHeaders(response.status(), 0);
+                exchange.getResponseBody()
+                        .write(response.body().replace('\'', '"').getBytes(UTF_8));
+            }
+        }
+    }
+
+    private static URI createUrl(int port) {
+        return URI.create("http://127.0.0.1:" + port);
+    }
+}

@@ -1,0 +1,101 @@
+package io.cinder.tests.harness;
+
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.cluster.TemporaryCluster;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.RawResponse;
+import io.cinder.client.CinderClient;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/// A cluster of real processes that run from the test class path.
+///
+/// A test that injects no faults takes the shared one as a parameter, through [SharedCluster]. Any other test starts
+/// its own, and injects faults through [#getLocalCluster].
+///
+/// With `-Dcinder.keepClusters=true`, the logs and data stay in the temporary directory.
+public final class TestCluster implements Closeable {
+    /// Generous, because tests also run on busy machines with two processors.
+    public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final TemporaryCluster temporary;
+    private final CinderClient client;
+    private final AtomicInteger databaseCount = new AtomicInteger();
+
+    private TestCluster(TemporaryCluster temporary) {
+        this.temporary = temporary;
+        client = new CinderClient(temporary.getCluster().getClientConfig());
+    }
+
+    /// Starts 3 coordinators and 4 nodes with small heaps.
+    public static TestCluster start() {
+        return start(_ -> {});
+    }
+
+    public static TestCluster start(Consumer<ClusterOptions> customizer) {
+        var options = new ClusterOptions();
+        options.nodeHeapMebibytes = 512;
+        options.coordinatorHeapMebibytes = 256;
+        // Tests are too short to repay the optimizing compiler's CPU time.
+        options.jvmOptions.add("-XX:TieredStopAtLevel=1");
+        customizer.accept(options);
+        try {
+            TemporaryCluster temporary = TemporaryCluster.start(options);
+            if (Boolean.getBoolean("cinder.keepClusters")) {
+                System.err.println("Cluster directory: " + temporary.keepDirectory());
+            }
+            return new TestCluster(temporary);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    public LocalCluster getLocalCluster() {
+        return temporary.getCluster();
+    }
+
+    public List<LocalProcess> getNodes() {
+        return getLocalCluster().getNodes();
+    }
+
+    /// Returns a client that retries, and fails over between all nodes.
+    public CinderClient getClient() {
+        return client;
+    }
+
+    /// Creates a database that no other test uses, runs `statements` in it, and returns its name.
+    public String createDatabase(String... statements) {
+        String database = "test_" + databaseCount.incrementAndGet();
+        client.executeQuery(null, "CREATE DATABASE IF NOT EXISTS " + database);
+        for (String statement : statements) {
+            client.executeStatement(database, statement);
+        }
+        return database;
+    }
+
+    /// Returns each row as its values joined by `|`, such as `1|a|null`.
+    public List<String> queryRows(String database, String sql) {
+        return client.executeQuery(database, sql).rows().stream()
+                .map(row -> row.stream().map(String::valueOf).collect(Collectors.joining("|")))
+                .toList();
+    }
+
+    /// Sends `request` once to one node, as user root.
+    public RawResponse sendRequest(int nodeIndex, RawRequest request) {
+        return getNodes().get(nodeIndex).getHttpClient().sendRequest(request, TIMEOUT);
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        temporary.close();
+    }
+}
