@@ -11,4 +11,8 @@ public record NodeDescriptor(
     public NodeId getId() {
         return incarnation.nodeId();
     }
+
+    public NodeDescriptor withState(NodeState newState) {
+        return new NodeDescriptor(incarnation, name, address, httpPort, rack, newState);
+    }
 }

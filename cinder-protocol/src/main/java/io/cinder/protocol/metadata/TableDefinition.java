@@ -1,17 +1,37 @@
 package io.cinder.protocol.metadata;
 
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.TableSchema;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Map;
+import java.util.Optional;
 
 /// What `CREATE TABLE` states.
 ///
 /// @param properties the validated table properties other than `replication_num`
 public record TableDefinition(String name, TableSchema schema, int replicaCount, Map<String, String> properties) {
     public static final String TIME_ZONE_PROPERTY = "time_zone";
+    public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
 
     /// Returns the zone to which input values with a UTC offset are converted.
     public ZoneId getTimeZone() {
         return ZoneId.of(properties.getOrDefault(TIME_ZONE_PROPERTY, "UTC"));
+    }
+
+    /// Returns how long committed labels stay at least. Without the property, they stay as long as the table.
+    public Optional<Duration> findLabelRetention() {
+        return Optional.ofNullable(properties.get(LABEL_RETENTION_PROPERTY)).map(text -> {
+            Long seconds = Longs.tryParse(text);
+            if (seconds == null || seconds < 1) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "%s must be a positive number of seconds, but is '%s'"
+                                .formatted(LABEL_RETENTION_PROPERTY, text));
+            }
+            return Duration.ofSeconds(seconds);
+        });
     }
 }

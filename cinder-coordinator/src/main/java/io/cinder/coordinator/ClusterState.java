@@ -1,0 +1,89 @@
+package io.cinder.coordinator;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.SnapshotReader;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletVersions;
+import io.cinder.coordinator.ddl.CatalogCommands;
+import io.cinder.coordinator.label.LabelTable;
+import io.cinder.coordinator.machine.CommandProcessor;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.publish.AssignmentReader;
+import io.cinder.coordinator.publish.BindingRecords;
+import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.coordinator.replication.ReplicaMoves;
+import io.cinder.coordinator.replication.TabletRemover;
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.coordinator.transaction.LayoutCondition;
+import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.coordinator.transaction.QuorumCheck;
+import io.cinder.coordinator.transaction.TransactionCommands;
+import io.cinder.coordinator.transaction.TransactionCommitter;
+import io.cinder.coordinator.transaction.TransactionHistory;
+import io.cinder.coordinator.transaction.TransactionReader;
+import io.cinder.coordinator.transaction.TransactionReaper;
+import io.cinder.protocol.transaction.CommitTransaction;
+
+/// One generation of the replicated state in memory: every component, loaded from the store and wired together.
+///
+/// A new component is added here. It opens its records, and registers its commands, reads and commit conditions.
+record ClusterState(
+        CommandProcessor processor,
+        NodeRegistry nodes,
+        CatalogState catalog,
+        TabletDirectory tablets,
+        PublishFeed feed,
+        BindingRecords bindingRecords,
+        LabelTable labels,
+        OpenTransactions transactions,
+        TransactionHistory history,
+        TransactionReaper reaper,
+        TabletRemover tabletRemover) {
+
+    static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
+        var processor = new CommandProcessor(keyValueStore);
+        StateStore store = processor.getStore();
+        HandlerRegistry handlers = processor.getHandlers();
+
+        var nodes = new NodeRegistry(store, handlers);
+        var catalog = new CatalogState(store);
+        var versions = new TabletVersions(store, catalog);
+        var tablets = new TabletDirectory(store, catalog, versions);
+        var feed = new PublishFeed(store, config.publishFeedCapacity());
+        var bindingRecords = new BindingRecords(store, handlers, tablets, versions, feed);
+        var labels = new LabelTable(store, handlers, catalog);
+        var transactions = new OpenTransactions(store);
+        var history = new TransactionHistory(store, handlers, transactions);
+        var allocator = new PartitionAllocator(nodes, tablets, feed);
+        var reaper = new TransactionReaper(nodes, transactions);
+        var tabletRemover = new TabletRemover(handlers, tablets, feed);
+
+        var committer = new TransactionCommitter(
+                store, catalog, transactions, history, labels, new QuorumCheck(nodes, tablets), bindingRecords);
+        committer.addCondition(new LayoutCondition(catalog, tablets));
+        handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
+
+        new CatalogCommands(catalog, tablets, allocator).registerHandlers(handlers);
+        new TransactionCommands(nodes, catalog, allocator, labels, transactions).registerHandlers(handlers);
+        new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
+        new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
+        new AssignmentReader(store, tablets, bindingRecords).registerHandlers(handlers);
+        new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);
+
+        return new ClusterState(
+                processor,
+                nodes,
+                catalog,
+                tablets,
+                feed,
+                bindingRecords,
+                labels,
+                transactions,
+                history,
+                reaper,
+                tabletRemover);
+    }
+}

@@ -1,0 +1,134 @@
+package io.cinder.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.RequestService;
+import io.cinder.coordinator.publish.PollService;
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.rpc.Rpc;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// One member of the coordinator group, above consensus. Confined to the event loop.
+///
+/// The log drives the state machine and the service appends to the log, so a process creates them in three steps of
+/// one task: this object, the log from [#getStateMachine], and then [#start].
+public final class Coordinator {
+    private static final Duration METRICS_INTERVAL = Duration.ofSeconds(1);
+
+    private final Environment environment;
+    private final Rpc rpc;
+    private final KeyValueStore store;
+    private final CoordinatorConfig config;
+    private final String name;
+    private final CoordinatorMetrics metrics;
+    private final PollService polls;
+    private ClusterState state;
+    private @Nullable ReplicatedLog log;
+    private @Nullable LeaderTerm leaderTerm;
+
+    public Coordinator(
+            Environment environment,
+            Rpc rpc,
+            KeyValueStore store,
+            CoordinatorConfig config,
+            String name,
+            PrometheusRegistry registry) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.store = store;
+        this.config = config;
+        this.name = name;
+        this.metrics = new CoordinatorMetrics(registry);
+        this.state = loadState();
+        this.polls = new PollService(environment.scheduler(), () -> state.feed());
+    }
+
+    public StateMachine getStateMachine() {
+        return new LogListener();
+    }
+
+    /// Starts to answer requests.
+    public void start(ReplicatedLog replicatedLog) {
+        log = replicatedLog;
+        new RequestService(
+                        rpc,
+                        replicatedLog,
+                        () -> state.processor(),
+                        () -> getLeaderTerm().getBatcher())
+                .start();
+        rpc.registerHandler(PollPublishes.class, polls::pollEvents);
+        rpc.registerHandler(
+                Heartbeat.class,
+                heartbeat -> CompletableFuture.completedFuture(getLeaderTerm().recordHeartbeat(heartbeat)));
+        rpc.registerHandler(
+                GetClusterStatus.class,
+                _ -> replicatedLog
+                        .confirmLeadership()
+                        .thenApply(_ -> new GetClusterStatus.Response(
+                                name, getLeaderTerm().describeNodes())));
+        updateMetrics();
+    }
+
+    private ClusterState loadState() {
+        ClusterState loaded = ClusterState.loadState(store, config);
+        loaded.transactions().addCloseListener(metrics::countClosedTransaction);
+        return loaded;
+    }
+
+    private LeaderTerm getLeaderTerm() {
+        if (leaderTerm == null) {
+            throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' is not the leader".formatted(name));
+        }
+        return leaderTerm;
+    }
+
+    private void updateMetrics() {
+        metrics.updateGauges(state, leaderTerm == null ? List.of() : leaderTerm.describeNodes());
+        environment.scheduler().schedule(METRICS_INTERVAL, this::updateMetrics);
+    }
+
+    private final class LogListener implements StateMachine {
+        @Override
+        public Object applyEntry(long logIndex, byte[] entry) {
+            Object result = state.processor().applyEntry(logIndex, entry);
+            polls.onEntryApplied();
+            return result;
+        }
+
+        @Override
+        public long getAppliedIndex() {
+            return state.processor().getStore().getLogIndex();
+        }
+
+        @Override
+        public void reloadState() {
+            checkState(leaderTerm == null, "Coordinator '%s' received a checkpoint while it leads", name);
+            state = loadState();
+        }
+
+        @Override
+        public void onLeadershipChange(boolean leader) {
+            if (leaderTerm != null) {
+                leaderTerm.stopTasks();
+                leaderTerm = null;
+            }
+            if (leader) {
+                leaderTerm = new LeaderTerm(environment, config, requireNonNull(log, "start was not called"), state);
+                leaderTerm.startTasks();
+            }
+        }
+    }
+}

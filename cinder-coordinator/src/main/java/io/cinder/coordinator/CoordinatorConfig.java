@@ -1,0 +1,37 @@
+package io.cinder.coordinator;
+
+import java.time.Duration;
+
+/// The settings of a coordinator. They steer only what a leader proposes, so members may differ in them.
+///
+/// @param taskInterval the pause between two passes of each leader task
+/// @param nodeTimeout the silence after which a node is dead: its loads abort, and new tablets avoid it
+/// @param replacementGracePeriod how long a node is dead before its replicas are replaced
+/// @param maxIncomingReplicasPerNode how many replicas may be moving to one node at once
+/// @param tabletRemovalDelay how long dropped and moved replicas stay readable; at least the query timeout
+/// @param historyRetention how long the full record of a closed transaction stays
+/// @param publishFeedCapacity how many (node, tablet) pairs the publish events in memory may name
+public record CoordinatorConfig(
+        Duration taskInterval,
+        Duration nodeTimeout,
+        Duration replacementGracePeriod,
+        int maxIncomingReplicasPerNode,
+        Duration tabletRemovalDelay,
+        Duration historyRetention,
+        int publishFeedCapacity) {
+    public static final CoordinatorConfig DEFAULT = new CoordinatorConfig(
+            // Half a heartbeat interval.
+            Duration.ofMillis(250),
+            // Twenty heartbeats. No load or query waits for this verdict, so it can be slow and sure.
+            Duration.ofSeconds(10),
+            // Longer than a reboot, so that a routine restart copies no data.
+            Duration.ofMinutes(5),
+            // A move takes at least a heartbeat; this keeps a node's network busy with small tablets too.
+            16,
+            // The default query timeout.
+            Duration.ofMinutes(5),
+            // Long enough to investigate a load after a weekend.
+            Duration.ofDays(7),
+            // About 30 MB: 30 s of 4,000 loads a minute, each on 32 tablets.
+            200_000);
+}

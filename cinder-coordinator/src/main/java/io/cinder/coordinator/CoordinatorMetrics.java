@@ -1,0 +1,80 @@
+package io.cinder.coordinator;
+
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/// The metrics of the replicated state. The event loop updates them, so a scrape never reads the state itself.
+final class CoordinatorMetrics {
+    private record StateGauge(Gauge gauge, ToLongFunction<ClusterState> reader) {}
+
+    private final PrometheusRegistry registry;
+    private final List<StateGauge> stateGauges = new ArrayList<>();
+    private final CounterDataPoint committedTransactions;
+    private final CounterDataPoint abortedTransactions;
+    private final Gauge laggingReplicas;
+
+    CoordinatorMetrics(PrometheusRegistry registry) {
+        this.registry = registry;
+        Counter closedTransactions = Counter.builder()
+                .name("cinder_coordinator_transactions_total")
+                .help("Transactions closed by the log entries that this process applied")
+                .labelNames("outcome")
+                .withoutExemplars()
+                .register(registry);
+        committedTransactions = closedTransactions.labelValues("committed");
+        abortedTransactions = closedTransactions.labelValues("aborted");
+        laggingReplicas = registerGauge("lagging_replicas", "Replicas that lag; 0 on a follower");
+        addStateGauge(
+                "open_transactions",
+                "Open transactions",
+                state -> state.transactions().getTransactions().size());
+        addStateGauge(
+                "binding_records",
+                "Commits that a majority of replicas has not yet bound durably",
+                state -> state.bindingRecords().getRetainedCount());
+        addStateGauge("replicas", "Assigned replicas", state -> state.tablets().getReplicaCount());
+        addStateGauge(
+                "moving_tablets",
+                "Tablets with an incoming or outgoing replica",
+                state -> state.tablets().getMovingTablets().size());
+        addStateGauge(
+                "nodes", "Registered nodes", state -> state.nodes().getNodes().size());
+        addStateGauge(
+                "dead_nodes",
+                "Nodes that exceeded the node timeout",
+                state -> state.nodes().getNodes().stream()
+                        .filter(node -> !node.isAlive())
+                        .count());
+    }
+
+    void countClosedTransaction(TransactionRecord record) {
+        (record.status() instanceof TransactionRecord.Committed ? committedTransactions : abortedTransactions).inc();
+    }
+
+    void updateGauges(ClusterState state, List<GetClusterStatus.NodeStatus> nodes) {
+        stateGauges.forEach(stateGauge ->
+                stateGauge.gauge().set((double) stateGauge.reader().applyAsLong(state)));
+        laggingReplicas.set(nodes.stream()
+                .mapToInt(GetClusterStatus.NodeStatus::laggingReplicaCount)
+                .sum());
+    }
+
+    private void addStateGauge(String name, String help, ToLongFunction<ClusterState> reader) {
+        stateGauges.add(new StateGauge(registerGauge(name, help), reader));
+    }
+
+    private Gauge registerGauge(String name, String help) {
+        return Gauge.builder()
+                .name("cinder_coordinator_" + name)
+                .help(help)
+                .withoutExemplars()
+                .register(registry);
+    }
+}

@@ -1,0 +1,107 @@
+package io.cinder.coordinator;
+
+import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.label.LabelSweeper;
+import io.cinder.coordinator.machine.CommandBatcher;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.machine.LogTimeRecorder;
+import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.node.LivenessMonitor;
+import io.cinder.coordinator.publish.BindingReleaser;
+import io.cinder.coordinator.publish.LagCalculator;
+import io.cinder.coordinator.replication.DeadReplicaReplacer;
+import io.cinder.coordinator.replication.MoveSupervisor;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.Heartbeat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// What a coordinator has only while it leads: the heartbeats, the command batcher and the periodic tasks.
+///
+/// Confined to the event loop. A new term starts with none of the previous one's observations.
+final class LeaderTerm {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
+
+    private final Environment environment;
+    private final CoordinatorConfig config;
+    private final ClusterState state;
+    private final CommandBatcher batcher;
+    private final HeartbeatTracker heartbeats;
+    private boolean ended;
+
+    LeaderTerm(Environment environment, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
+        this.environment = environment;
+        this.config = config;
+        this.state = state;
+        this.batcher = new CommandBatcher(environment, log, state.processor());
+        this.heartbeats = new HeartbeatTracker(state.nodes());
+    }
+
+    void startTasks() {
+        List<LeaderTask> tasks = List.of(
+                new LogTimeRecorder(state.processor().getStore()),
+                new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
+                state.reaper(),
+                new BindingReleaser(state.bindingRecords(), state.tablets(), heartbeats),
+                new DeadReplicaReplacer(
+                        state.nodes(),
+                        state.tablets(),
+                        config.replacementGracePeriod(),
+                        config.maxIncomingReplicasPerNode()),
+                new MoveSupervisor(state.nodes(), state.tablets(), heartbeats, config.tabletRemovalDelay()),
+                new LabelSweeper(state.labels(), environment.random()),
+                nowMillis -> state.tabletRemover()
+                        .planRemovals(nowMillis - config.tabletRemovalDelay().toMillis()),
+                nowMillis -> state.history()
+                        .planExpiry(nowMillis - config.historyRetention().toMillis()));
+        tasks.forEach(this::schedulePass);
+    }
+
+    void stopTasks() {
+        ended = true;
+    }
+
+    CommandBatcher getBatcher() {
+        return batcher;
+    }
+
+    Heartbeat.Response recordHeartbeat(Heartbeat heartbeat) {
+        boolean needsAllGaps = heartbeats.recordHeartbeat(heartbeat, batcher.getLogTimeMillis());
+        return new Heartbeat.Response(
+                needsAllGaps,
+                Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()));
+    }
+
+    List<GetClusterStatus.NodeStatus> describeNodes() {
+        var calculator = new LagCalculator(state.tablets(), state.feed(), heartbeats);
+        long logTimeMillis = batcher.getLogTimeMillis();
+        return state.nodes().getNodes().stream()
+                .map(node -> calculator.describeNode(node, logTimeMillis))
+                .toList();
+    }
+
+    private void schedulePass(LeaderTask task) {
+        environment.scheduler().schedule(config.taskInterval(), () -> {
+            if (!ended) {
+                runPass(task);
+            }
+        });
+    }
+
+    private void runPass(LeaderTask task) {
+        CompletableFuture<?>[] responses = task.planCommands(batcher.getLogTimeMillis()).stream()
+                .map(batcher::submitCommand)
+                .toArray(CompletableFuture<?>[]::new);
+        Futures.addCallback(
+                CompletableFuture.allOf(responses), environment.scheduler(), _ -> schedulePass(task), failure -> {
+                    LOG.debug(
+                            "A leader task's commands failed, and its next pass decides again: {}",
+                            failure.getMessage());
+                    schedulePass(task);
+                });
+    }
+}

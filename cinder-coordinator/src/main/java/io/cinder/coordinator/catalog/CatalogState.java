@@ -1,0 +1,114 @@
+package io.cinder.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// The databases and tables. Confined to the event loop.
+public final class CatalogState {
+    private final StateStore store;
+    private final StoredMap<DatabaseDescriptor> storedDatabases;
+    private final StoredMap<TableState.Stored> storedTables;
+    private final StoredCounter objectIds;
+    private final StoredCounter version;
+    private final Map<DatabaseId, DatabaseDescriptor> databases = new LinkedHashMap<>();
+
+    /// In the order of their IDs, dropped ones included.
+    private final Map<TableId, TableState> tables = new LinkedHashMap<>();
+
+    private @Nullable Catalog cachedCatalog;
+
+    public CatalogState(StateStore store) {
+        this.store = store;
+        storedDatabases = store.openMap(RecordType.DATABASE, DatabaseDescriptor.class);
+        storedTables = store.openMap(RecordType.TABLE, TableState.Stored.class);
+        objectIds = store.openCounter("catalogObjectId");
+        version = store.openCounter("catalogVersion");
+        storedDatabases.forEachValue(database -> databases.put(database.id(), database));
+        storedTables.forEachValue(table -> tables.put(table.descriptor().id(), new TableState(table)));
+    }
+
+    /// Returns the immutable catalog, in which names are looked up.
+    public Catalog getCatalog() {
+        if (cachedCatalog == null) {
+            cachedCatalog = new Catalog(
+                    version.getValue(),
+                    List.copyOf(databases.values()),
+                    streamTables().map(TableState::getDescriptor).toList());
+        }
+        return cachedCatalog;
+    }
+
+    /// Returns the tables that are not dropped.
+    public Stream<TableState> streamTables() {
+        return tables.values().stream().filter(table -> !table.getStored().dropped());
+    }
+
+    /// Returns the table, unless it is dropped.
+    public Optional<TableState> findTable(TableId tableId) {
+        return Optional.ofNullable(tables.get(tableId))
+                .filter(table -> !table.getStored().dropped());
+    }
+
+    public void addDatabase(String name) {
+        var database = new DatabaseDescriptor(new DatabaseId(objectIds.incrementAndGet()), name);
+        databases.put(database.id(), database);
+        storedDatabases.putValue(database.id().value(), database);
+        advanceVersion();
+    }
+
+    /// Removes a database whose tables are all dropped.
+    public void removeDatabase(DatabaseId databaseId) {
+        databases.remove(databaseId);
+        storedDatabases.deleteValue(databaseId.value());
+        advanceVersion();
+    }
+
+    public TableState addTable(DatabaseId databaseId, TableDefinition definition) {
+        var descriptor = new TableDescriptor(new TableId(objectIds.incrementAndGet()), databaseId, definition);
+        var table = new TableState(new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0));
+        tables.put(table.getId(), table);
+        updateTable(table, table.getStored());
+        advanceVersion();
+        return table;
+    }
+
+    void markTableDropped(TableState table) {
+        updateTable(table, table.getStored().markDropped());
+        advanceVersion();
+    }
+
+    TableState getTableIncludingDropped(TableId tableId) {
+        return requireNonNull(tables.get(tableId), () -> "Unknown tableId=" + tableId);
+    }
+
+    void updateTable(TableState table, TableState.Stored stored) {
+        table.setStored(stored);
+        storedTables.putValue(table.getId().value(), stored);
+    }
+
+    void deleteTable(TableState table) {
+        tables.remove(table.getId());
+        storedTables.deleteValue(table.getId().value());
+    }
+
+    private void advanceVersion() {
+        version.advanceTo(store.getLogIndex());
+        cachedCatalog = null;
+    }
+}

@@ -1,0 +1,66 @@
+package io.cinder.coordinator.catalog;
+
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.id.PartitionId;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.ReadSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Answers [ReadSnapshot] between two log entries, so that all of its versions belong to one log index.
+public final class SnapshotReader {
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final NodeRegistry nodes;
+
+    public SnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes) {
+        this.store = store;
+        this.catalog = catalog;
+        this.nodes = nodes;
+    }
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addRead(ReadSnapshot.class, this::readSnapshot);
+    }
+
+    private ReadSnapshot.Response readSnapshot(ReadSnapshot request) {
+        var deltas = new ArrayList<ReadSnapshot.TableDelta>();
+        for (ReadSnapshot.KnownTable known : request.tables()) {
+            catalog.findTable(known.tableId()).ifPresent(table -> deltas.add(createDelta(table, known.logIndex())));
+        }
+        Catalog current = catalog.getCatalog();
+        return new ReadSnapshot.Response(
+                store.getLogIndex(),
+                current.version() == request.knownCatalogVersion() ? null : current,
+                nodes.getVersion(),
+                getNodesChangedAfter(request.knownNodesVersion()),
+                deltas);
+    }
+
+    private List<NodeDescriptor> getNodesChangedAfter(long knownVersion) {
+        if (knownVersion == nodes.getVersion()) {
+            return List.of();
+        }
+        return nodes.getNodes().stream()
+                .filter(node -> node.changeIndex() > knownVersion)
+                .map(NodeRecord::descriptor)
+                .toList();
+    }
+
+    private static ReadSnapshot.TableDelta createDelta(TableState table, long knownIndex) {
+        List<PartitionId> remainingIds = table.getStored().lastRemovalIndex() > knownIndex
+                ? table.copyPartitions().stream().map(PartitionState::getId).toList()
+                : null;
+        List<ReadSnapshot.PartitionDelta> changes = table.streamPartitionsChangedAfter(knownIndex)
+                .map(partition -> new ReadSnapshot.PartitionDelta(
+                        partition.getKey(),
+                        partition.getStored().layoutIndex() > knownIndex ? partition.toDescriptor() : null,
+                        partition.copyTabletVersions()))
+                .toList();
+        return new ReadSnapshot.TableDelta(table.getId(), table.getLayoutVersion(), remainingIds, changes);
+    }
+}

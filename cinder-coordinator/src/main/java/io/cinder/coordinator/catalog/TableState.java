@@ -1,0 +1,102 @@
+package io.cinder.coordinator.catalog;
+
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/// One table in memory, with its current partitions. Only this package changes it, on the event loop.
+public final class TableState {
+    /// @param dropped the table has left the catalog, and remains only until its tablets are removed
+    /// @param layoutVersion the log index of the last change to the schema, the partitions or their placement
+    /// @param removalCount how many partitions have been dropped or replaced
+    /// @param lastRemovalIndex the log index at which that last happened
+    record Stored(
+            TableDescriptor descriptor, boolean dropped, long layoutVersion, long removalCount, long lastRemovalIndex) {
+        Stored withLayoutVersion(long logIndex) {
+            return new Stored(descriptor, dropped, logIndex, removalCount, lastRemovalIndex);
+        }
+
+        Stored countRemoval(long logIndex) {
+            return new Stored(descriptor, dropped, logIndex, removalCount + 1, logIndex);
+        }
+
+        Stored markDropped() {
+            return new Stored(descriptor, true, layoutVersion, removalCount, lastRemovalIndex);
+        }
+    }
+
+    private final Map<Long, PartitionState> partitionsByKey = new TreeMap<>();
+
+    /// The most recently changed partition is last, so a delta costs only as much as what changed.
+    private final SequencedSet<PartitionState> partitionsByChange = new LinkedHashSet<>();
+
+    private Stored stored;
+
+    TableState(Stored stored) {
+        this.stored = stored;
+    }
+
+    public TableId getId() {
+        return stored.descriptor().id();
+    }
+
+    public TableDescriptor getDescriptor() {
+        return stored.descriptor();
+    }
+
+    public long getLayoutVersion() {
+        return stored.layoutVersion();
+    }
+
+    /// Returns a number that increases whenever the table loses data.
+    public long getRemovalCount() {
+        return stored.removalCount();
+    }
+
+    public Optional<PartitionState> findPartition(long key) {
+        return Optional.ofNullable(partitionsByKey.get(key));
+    }
+
+    public int getPartitionCount() {
+        return partitionsByKey.size();
+    }
+
+    /// Returns the current partitions in key order.
+    public List<PartitionState> copyPartitions() {
+        return List.copyOf(partitionsByKey.values());
+    }
+
+    Stored getStored() {
+        return stored;
+    }
+
+    void setStored(Stored stored) {
+        this.stored = stored;
+    }
+
+    void addPartition(PartitionState partition) {
+        partitionsByKey.put(partition.getKey(), partition);
+        markChanged(partition);
+    }
+
+    void removePartition(PartitionState partition) {
+        partitionsByKey.remove(partition.getKey());
+        partitionsByChange.remove(partition);
+    }
+
+    void markChanged(PartitionState partition) {
+        if (!partition.isDropped()) {
+            partitionsByChange.addLast(partition);
+        }
+    }
+
+    Stream<PartitionState> streamPartitionsChangedAfter(long logIndex) {
+        return partitionsByChange.reversed().stream().takeWhile(partition -> partition.getChangeIndex() > logIndex);
+    }
+}

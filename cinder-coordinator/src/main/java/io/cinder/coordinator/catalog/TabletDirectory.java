@@ -1,0 +1,209 @@
+package io.cinder.coordinator.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.PartitionId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// All partitions and tablets, with their placement indexed by node. Confined to the event loop.
+///
+/// Every collection that it returns is ordered by ID, so a reloaded directory behaves like a replayed one.
+public final class TabletDirectory {
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final TabletVersions versions;
+    private final StoredMap<PartitionState.Stored> storedPartitions;
+    private final StoredMap<TabletPlacement> storedPlacements;
+    private final StoredCounter partitionIds;
+    private final StoredCounter tabletIds;
+    private final StoredCounter replicaIds;
+    private final Map<TabletId, TabletState> tablets = new HashMap<>();
+    private final SetMultimap<NodeId, TabletState> tabletsByNode =
+            MultimapBuilder.hashKeys().treeSetValues(TabletState.ID_ORDER).build();
+    private final Set<TabletState> movingTablets = new TreeSet<>(TabletState.ID_ORDER);
+    private final Map<PartitionId, PartitionState> droppedPartitions = new TreeMap<>();
+    private final Multiset<TableId> droppedPartitionCounts = HashMultiset.create();
+
+    public TabletDirectory(StateStore store, CatalogState catalog, TabletVersions versions) {
+        this.store = store;
+        this.catalog = catalog;
+        this.versions = versions;
+        storedPartitions = store.openMap(RecordType.PARTITION, PartitionState.Stored.class);
+        storedPlacements = store.openMap(RecordType.TABLET_PLACEMENT, TabletPlacement.class);
+        partitionIds = store.openCounter("partitionId");
+        tabletIds = store.openCounter("tabletId");
+        replicaIds = store.openCounter("replicaId");
+        storedPartitions.forEachValue(this::loadPartition);
+    }
+
+    /// Returns the tablet, also while its dropped partition awaits removal.
+    public Optional<TabletState> findTablet(TabletId tabletId) {
+        return Optional.ofNullable(tablets.get(tabletId));
+    }
+
+    /// Returns the tablets of which the node has a replica in any role.
+    public Set<TabletState> getNodeTablets(NodeId nodeId) {
+        return Collections.unmodifiableSet(tabletsByNode.get(nodeId));
+    }
+
+    public int getReplicaCount() {
+        return tabletsByNode.size();
+    }
+
+    /// Returns the tablets with an incoming or an outgoing replica.
+    public Set<TabletState> getMovingTablets() {
+        return Collections.unmodifiableSet(movingTablets);
+    }
+
+    public Map<PartitionId, PartitionState> getDroppedPartitions() {
+        return Collections.unmodifiableMap(droppedPartitions);
+    }
+
+    /// Adds an empty partition whose tablet of each bucket is on the nodes in `nodeIdsByBucket`.
+    public PartitionState addPartition(TableState table, long key, List<List<NodeId>> nodeIdsByBucket) {
+        var placements = new ArrayList<TabletPlacement>();
+        for (List<NodeId> nodeIds : nodeIdsByBucket) {
+            List<TabletPlacement.Holder> holders =
+                    nodeIds.stream().map(this::allocateHolder).toList();
+            var placement = new TabletPlacement(new TabletId(tabletIds.incrementAndGet()), holders, null, List.of());
+            storedPlacements.putValue(placement.tabletId().value(), placement);
+            placements.add(placement);
+        }
+        var stored = new PartitionState.Stored(
+                new PartitionId(partitionIds.incrementAndGet()),
+                table.getId(),
+                key,
+                placements.getFirst().tabletId().value(),
+                placements.size(),
+                store.getLogIndex(),
+                false,
+                0);
+        var partition = new PartitionState(table, stored, placements);
+        indexPartition(partition);
+        recordLayoutChange(partition);
+        return partition;
+    }
+
+    /// Returns an assignment to `nodeId` with a new replica ID.
+    public TabletPlacement.Holder allocateHolder(NodeId nodeId) {
+        return new TabletPlacement.Holder(replicaIds.incrementAndGet(), nodeId, store.getLogIndex());
+    }
+
+    public void updatePlacement(TabletState tablet, TabletPlacement placement) {
+        unindexTablet(tablet);
+        tablet.setPlacement(placement);
+        indexTablet(tablet);
+        storedPlacements.putValue(tablet.getId().value(), placement);
+        recordLayoutChange(tablet.getPartition());
+    }
+
+    /// Takes a partition out of its table. Its tablets stay until [#deletePartition].
+    public void dropPartition(PartitionState partition) {
+        TableState table = partition.getTable();
+        updatePartition(partition, partition.getStored().markDropped(store.getLogTimeMillis()));
+        table.removePartition(partition);
+        indexDroppedPartition(partition);
+        catalog.updateTable(table, table.getStored().countRemoval(store.getLogIndex()));
+    }
+
+    /// Takes a table out of the catalog, and drops its partitions.
+    public void dropTable(TableState table) {
+        table.copyPartitions().forEach(this::dropPartition);
+        catalog.markTableDropped(table);
+        deleteTableIfUnused(table);
+    }
+
+    /// Deletes every record of a dropped partition.
+    public void deletePartition(PartitionState partition) {
+        for (TabletState tablet : partition.getTablets()) {
+            unindexTablet(tablet);
+            storedPlacements.deleteValue(tablet.getId().value());
+        }
+        versions.deleteCheckpoint(partition);
+        storedPartitions.deleteValue(partition.getId().value());
+        droppedPartitions.remove(partition.getId());
+        droppedPartitionCounts.remove(partition.getTable().getId());
+        deleteTableIfUnused(partition.getTable());
+    }
+
+    private void deleteTableIfUnused(TableState table) {
+        if (table.getStored().dropped() && !droppedPartitionCounts.contains(table.getId())) {
+            catalog.deleteTable(table);
+        }
+    }
+
+    private void recordLayoutChange(PartitionState partition) {
+        TableState table = partition.getTable();
+        updatePartition(partition, partition.getStored().withLayoutIndex(store.getLogIndex()));
+        table.markChanged(partition);
+        catalog.updateTable(table, table.getStored().withLayoutVersion(store.getLogIndex()));
+    }
+
+    private void updatePartition(PartitionState partition, PartitionState.Stored stored) {
+        partition.setStored(stored);
+        storedPartitions.putValue(stored.id().value(), stored);
+    }
+
+    private void loadPartition(PartitionState.Stored stored) {
+        var placements = new ArrayList<TabletPlacement>(stored.tabletCount());
+        storedPlacements.scanValues(
+                stored.firstTabletId(), stored.firstTabletId() + stored.tabletCount(), placements::add);
+        checkState(
+                placements.size() == stored.tabletCount(),
+                "partitionId=%s has %s stored tablets, expected %s",
+                stored.id(),
+                placements.size(),
+                stored.tabletCount());
+        var partition = new PartitionState(catalog.getTableIncludingDropped(stored.tableId()), stored, placements);
+        versions.loadCheckpoint(partition);
+        indexPartition(partition);
+    }
+
+    private void indexPartition(PartitionState partition) {
+        partition.getTablets().forEach(this::indexTablet);
+        if (partition.isDropped()) {
+            indexDroppedPartition(partition);
+        } else {
+            partition.getTable().addPartition(partition);
+        }
+    }
+
+    private void indexDroppedPartition(PartitionState partition) {
+        droppedPartitions.put(partition.getId(), partition);
+        droppedPartitionCounts.add(partition.getTable().getId());
+    }
+
+    private void indexTablet(TabletState tablet) {
+        tablets.put(tablet.getId(), tablet);
+        tablet.getPlacement().getHolders().forEach(holder -> tabletsByNode.put(holder.nodeId(), tablet));
+        if (tablet.getPlacement().isMoving()) {
+            movingTablets.add(tablet);
+        }
+    }
+
+    private void unindexTablet(TabletState tablet) {
+        tablets.remove(tablet.getId());
+        tablet.getPlacement().getHolders().forEach(holder -> tabletsByNode.remove(holder.nodeId(), tablet));
+        movingTablets.remove(tablet);
+    }
+}

@@ -1,0 +1,5 @@
+/// Databases, tables, partitions and tablet versions.
+@NullMarked
+package io.cinder.coordinator.catalog;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,156 @@
+package io.cinder.coordinator.ddl;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.ddl.DropDatabase;
+import io.cinder.protocol.ddl.DropPartition;
+import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.metadata.TableDefinition;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/// Applies DDL. Each command validates everything before its first change.
+public final class CatalogCommands {
+    private final CatalogState catalog;
+    private final TabletDirectory tablets;
+    private final PartitionAllocator allocator;
+
+    public CatalogCommands(CatalogState catalog, TabletDirectory tablets, PartitionAllocator allocator) {
+        this.catalog = catalog;
+        this.tablets = tablets;
+        this.allocator = allocator;
+    }
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(CreateDatabase.class, this::createDatabase);
+        handlers.addDdlCommand(DropDatabase.class, this::dropDatabase);
+        handlers.addDdlCommand(CreateTable.class, this::createTable);
+        handlers.addDdlCommand(DropTable.class, this::dropTable);
+        handlers.addDdlCommand(TruncateTable.class, this::truncateTable);
+        handlers.addDdlCommand(DropPartition.class, this::dropPartition);
+    }
+
+    private void createDatabase(CreateDatabase command) {
+        if (catalog.getCatalog().findDatabase(command.name()).isEmpty()) {
+            CatalogLimits.checkNewDatabase(catalog.getCatalog(), command.name());
+            catalog.addDatabase(command.name());
+        } else if (!command.ifNotExists()) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS, "Database '%s' already exists".formatted(command.name()));
+        }
+    }
+
+    private void dropDatabase(DropDatabase command) {
+        if (command.ifExists()
+                && catalog.getCatalog().findDatabase(command.name()).isEmpty()) {
+            return;
+        }
+        DatabaseId databaseId = getDatabaseId(command.name());
+        List<TableState> tables = catalog.streamTables()
+                .filter(table -> table.getDescriptor().databaseId().equals(databaseId))
+                .toList();
+        tables.forEach(tablets::dropTable);
+        catalog.removeDatabase(databaseId);
+    }
+
+    private void createTable(CreateTable command) {
+        DatabaseId databaseId = getDatabaseId(command.databaseName());
+        TableDefinition definition = command.definition();
+        if (findTable(command.databaseName(), definition.name()).isPresent()) {
+            if (command.ifNotExists()) {
+                return;
+            }
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "Table '%s.%s' already exists".formatted(command.databaseName(), definition.name()));
+        }
+        CatalogLimits.checkNewTable(catalog.getCatalog(), definition);
+        allocator.checkCapacity(definition, 1);
+        TableState table = catalog.addTable(databaseId, definition);
+        if (definition.schema().partitioning() == null) {
+            allocator.createPartition(table, Partitioning.DEFAULT_PARTITION_KEY);
+        }
+    }
+
+    private void dropTable(DropTable command) {
+        if (!command.ifExists()
+                || findTable(command.databaseName(), command.tableName()).isPresent()) {
+            tablets.dropTable(getTable(command.databaseName(), command.tableName()));
+        }
+    }
+
+    private void truncateTable(TruncateTable command) {
+        TableState table = getTable(command.databaseName(), command.tableName());
+        List<PartitionState> partitions = command.partitionKeys().isEmpty()
+                ? table.copyPartitions()
+                : command.partitionKeys().stream()
+                        .distinct()
+                        .map(key -> getPartition(table, key))
+                        .toList();
+        allocator.checkCapacity(table.getDescriptor().definition(), partitions.size());
+        for (PartitionState partition : partitions) {
+            tablets.dropPartition(partition);
+            allocator.createPartition(table, partition.getKey());
+        }
+    }
+
+    private void dropPartition(DropPartition command) {
+        TableState table = getTable(command.databaseName(), command.tableName());
+        if (table.getDescriptor().getSchema().partitioning() == null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Table '%s.%s' is not partitioned; use TRUNCATE TABLE to remove its rows"
+                            .formatted(command.databaseName(), command.tableName()));
+        }
+        if (!command.ifExists() || table.findPartition(command.partitionKey()).isPresent()) {
+            tablets.dropPartition(getPartition(table, command.partitionKey()));
+        }
+    }
+
+    private DatabaseId getDatabaseId(String name) {
+        return catalog.getCatalog()
+                .findDatabase(name)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.DATABASE_NOT_FOUND, "Database '%s' does not exist".formatted(name)))
+                .id();
+    }
+
+    private Optional<TableState> findTable(String databaseName, String tableName) {
+        return catalog.getCatalog().findTable(databaseName, tableName).flatMap(table -> catalog.findTable(table.id()));
+    }
+
+    private TableState getTable(String databaseName, String tableName) {
+        return findTable(databaseName, tableName)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND, "Table '%s.%s' does not exist".formatted(databaseName, tableName)));
+    }
+
+    private static PartitionState getPartition(TableState table, long key) {
+        return table.findPartition(key)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.PARTITION_NOT_FOUND,
+                        "Table '%s' has no partition for %s"
+                                .formatted(table.getDescriptor().getName(), formatKey(key))));
+    }
+
+    private static String formatKey(long key) {
+        return key == Partitioning.DEFAULT_PARTITION_KEY
+                ? "NULL"
+                : LocalDateTime.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(key), 0, ZoneOffset.UTC)
+                        .toString();
+    }
+}

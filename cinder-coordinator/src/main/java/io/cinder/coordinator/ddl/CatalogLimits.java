@@ -1,0 +1,49 @@
+package io.cinder.coordinator.ddl;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.TableDefinition;
+
+/// The limits of the catalog. They are constants, because every coordinator must refuse the same commands.
+final class CatalogLimits {
+    /// Every node caches the whole catalog, and reads it again after each change.
+    private static final int MAX_OBJECT_COUNT = 10_000;
+
+    private static final int MAX_NAME_LENGTH = 256;
+
+    /// Four tablets of one partition for each node of the largest cluster.
+    private static final int MAX_BUCKET_COUNT = 4096;
+
+    private static final int MAX_REPLICA_COUNT = 9;
+
+    private CatalogLimits() {}
+
+    static void checkNewDatabase(Catalog catalog, String name) {
+        checkRange("The length of a database name", name.length(), MAX_NAME_LENGTH);
+        checkObjectCount(catalog);
+    }
+
+    static void checkNewTable(Catalog catalog, TableDefinition definition) {
+        checkRange("The length of a table name", definition.name().length(), MAX_NAME_LENGTH);
+        checkRange("BUCKETS", definition.schema().bucketCount(), MAX_BUCKET_COUNT);
+        checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);
+        var _ = definition.findLabelRetention();
+        checkObjectCount(catalog);
+    }
+
+    private static void checkRange(String name, int value, int max) {
+        if (value < 1 || value > max) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "%s must be from 1 to %d, but is %d".formatted(name, max, value));
+        }
+    }
+
+    private static void checkObjectCount(Catalog catalog) {
+        if (catalog.databases().size() + catalog.tables().size() >= MAX_OBJECT_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The catalog already has the maximum of %d databases and tables".formatted(MAX_OBJECT_COUNT));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.cinder.coordinator.label;
+
+import com.google.common.primitives.Bytes;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.protocol.coordinator.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/// Cycles through the label table, and deletes the records of dropped tables and those past their table's retention.
+public final class LabelSweeper implements LeaderTask {
+    /// At four passes a second, one cycle over 100 million labels takes 14 hours.
+    private static final int MAX_RECORDS_PER_PASS = 500;
+
+    private final LabelTable labels;
+    private byte[] cursor = new byte[LabelTable.KEY_BYTES];
+    private int visitedCount;
+
+    public LabelSweeper(LabelTable labels, RandomGenerator random) {
+        this.labels = labels;
+        // A random start reaches every key even if no leader lasts for a whole cycle.
+        random.nextBytes(cursor);
+    }
+
+    @Override
+    public List<Command<?>> planCommands(long logTimeMillis) {
+        var expiredKeys = new ArrayList<byte[]>();
+        byte[] fromKey = cursor;
+        cursor = new byte[0];
+        visitedCount = 0;
+        labels.getRecords().scanEntries(fromKey, (key, record) -> {
+            if (labels.isExpired(record, logTimeMillis)) {
+                expiredKeys.add(key);
+            }
+            visitedCount++;
+            if (visitedCount < MAX_RECORDS_PER_PASS) {
+                return true;
+            }
+            cursor = Bytes.concat(key, new byte[1]);
+            return false;
+        });
+        return expiredKeys.isEmpty() ? List.of() : List.of(new LabelTable.DeleteLabels(expiredKeys));
+    }
+}

@@ -1,0 +1,121 @@
+package io.cinder.coordinator.label;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.CommittedLoad;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/// The committed labels, on disk only. Confined to the event loop.
+///
+/// The key is the first 128 bits of the SHA-256 of the database ID and the label, so that no client can make two
+/// labels collide. A record whose table was dropped counts as absent.
+public final class LabelTable {
+    static final int KEY_BYTES = 16;
+
+    /// @param removalCount the table's removal count at the commit
+    record CompactRecord(
+            TransactionId transactionId,
+            TableId tableId,
+            Fingerprint fingerprint,
+            long commitIndex,
+            long rowCount,
+            long removalCount,
+            long logTimeSeconds) {}
+
+    /// Deletes those of the records that are still expired.
+    @TypeId(207)
+    record DeleteLabels(List<byte[]> keys) implements Command<Empty> {}
+
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final StoredMap<CompactRecord> records;
+
+    public LabelTable(StateStore store, HandlerRegistry handlers, CatalogState catalog) {
+        this.store = store;
+        this.catalog = catalog;
+        this.records = store.openMap(RecordType.LABEL, CompactRecord.class);
+        handlers.addInternalCommand(DeleteLabels.class, this::deleteLabels);
+    }
+
+    public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label) {
+        return records.findValue(computeKey(databaseId, label))
+                .flatMap(record -> catalog.findTable(record.tableId())
+                        .map(table -> new CommittedLoad(
+                                record.transactionId(),
+                                record.tableId(),
+                                record.fingerprint(),
+                                record.commitIndex(),
+                                record.rowCount(),
+                                table.getRemovalCount() > record.removalCount())));
+    }
+
+    /// Records that `label` commits in the entry that is being applied.
+    public void addLoad(TableState table, Label label, CommitTransaction commit) {
+        records.putValue(
+                computeKey(table.getDescriptor().databaseId(), label),
+                new CompactRecord(
+                        commit.transactionId(),
+                        table.getId(),
+                        commit.fingerprint(),
+                        store.getLogIndex(),
+                        commit.counters().loadedRowCount(),
+                        table.getRemovalCount(),
+                        TimeUnit.MILLISECONDS.toSeconds(store.getLogTimeMillis())));
+    }
+
+    StoredMap<CompactRecord> getRecords() {
+        return records;
+    }
+
+    boolean isExpired(CompactRecord record, long logTimeMillis) {
+        Optional<TableState> table = catalog.findTable(record.tableId());
+        long ageSeconds = TimeUnit.MILLISECONDS.toSeconds(logTimeMillis) - record.logTimeSeconds();
+        return table.isEmpty()
+                || table.get()
+                        .getDescriptor()
+                        .definition()
+                        .findLabelRetention()
+                        .filter(retention -> ageSeconds > retention.toSeconds())
+                        .isPresent();
+    }
+
+    private void deleteLabels(DeleteLabels command) {
+        for (byte[] key : command.keys()) {
+            // The label of a dropped table may have committed again since the leader read it.
+            if (records.findValue(key)
+                    .filter(record -> isExpired(record, store.getLogTimeMillis()))
+                    .isPresent()) {
+                records.deleteValue(key);
+            }
+        }
+    }
+
+    private static byte[] computeKey(DatabaseId databaseId, Label label) {
+        byte[] hash = Hashing.sha256()
+                .newHasher()
+                .putLong(databaseId.value())
+                .putString(label.text(), UTF_8)
+                .hash()
+                .asBytes();
+        return Arrays.copyOf(hash, KEY_BYTES);
+    }
+}

@@ -1,0 +1,42 @@
+package io.cinder.coordinator.machine;
+
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/// The content of one log entry: commands that were submitted concurrently, and that are applied in order.
+///
+/// @param featureLevel the cluster feature level under which the commands are applied
+/// @param proposedClusterId becomes the cluster ID if this is the first entry; null once the leader knows the ID
+/// @param logTimeMillis see [EntryStamp]
+record CommandBatch(
+        int featureLevel,
+        @Nullable UUID proposedClusterId,
+        long epochMillis,
+        long logTimeMillis,
+        List<byte[]> encodedCommands) {
+    private static final byte FORMAT_VERSION = 1;
+    private static final RecordCodec<CommandBatch> CODEC = RecordCodec.of(CommandBatch.class);
+
+    /// Returns `formatVersion:int8`, then this record. The log adds the checksum.
+    byte[] encodeEntry() {
+        byte[] body = CODEC.encode(this);
+        return ByteBuffer.allocate(1 + body.length)
+                .put(FORMAT_VERSION)
+                .put(body)
+                .array();
+    }
+
+    static CommandBatch decodeEntry(byte[] entry) {
+        if (entry[0] != FORMAT_VERSION) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
+                    "A log entry has formatVersion=%d, expected %d".formatted(entry[0], FORMAT_VERSION));
+        }
+        return CODEC.decode(ByteBuffer.wrap(entry, 1, entry.length - 1));
+    }
+}

@@ -1,0 +1,136 @@
+package io.cinder.coordinator.machine;
+
+import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.coordinator.Command;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/// Packs concurrent commands into shared log entries, for one term as leader. Confined to the event loop.
+///
+/// No timer delays a command: commands accumulate only while earlier entries are being replicated.
+public final class CommandBatcher {
+    /// Enough to overlap one entry's fsync with the next ones' transfer, and few enough to batch under load.
+    private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+
+    /// About 400 commits of 32 tablets, which take a few milliseconds to apply. A larger command gets its own entry.
+    private static final int TARGET_ENTRY_BYTES = 128 << 10;
+
+    /// Over 10 s of commands at the design rate; their callers would time out anyway.
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+    private record Submission(byte[] encodedCommand, CompletableFuture<Object> response) {}
+
+    private final Environment environment;
+    private final ReplicatedLog log;
+    private final CommandProcessor processor;
+    private final long startNanos;
+    private final long startLogTimeMillis;
+    private final Queue<Submission> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private int inFlightEntryCount;
+    private boolean flushScheduled;
+
+    public CommandBatcher(Environment environment, ReplicatedLog log, CommandProcessor processor) {
+        this.environment = environment;
+        this.log = log;
+        this.processor = processor;
+        this.startNanos = environment.scheduler().getNanoTime();
+        this.startLogTimeMillis = processor.getStore().getLogTimeMillis();
+    }
+
+    /// Returns the current log time; see [EntryStamp].
+    public long getLogTimeMillis() {
+        return startLogTimeMillis
+                + TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - startNanos);
+    }
+
+    /// Logs `command`, and returns its response once it is committed and applied.
+    @SuppressWarnings("unchecked") // The handler of a Command<R> returns an R.
+    public <R> CompletableFuture<R> submitCommand(Command<R> command) {
+        if (queuedBytes > MAX_QUEUED_BYTES) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.OVERLOADED, "The coordinator's command queue is full: queuedBytes=" + queuedBytes));
+        }
+        var submission = new Submission(processor.encodeCommand(command), new CompletableFuture<>());
+        queue.add(submission);
+        queuedBytes += submission.encodedCommand().length;
+        scheduleFlush();
+        return (CompletableFuture<R>) submission.response();
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled && canAppendEntry()) {
+            flushScheduled = true;
+            environment.scheduler().execute(() -> {
+                while (canAppendEntry()) {
+                    appendEntry(takeSubmissions());
+                }
+                flushScheduled = false;
+            });
+        }
+    }
+
+    private boolean canAppendEntry() {
+        return !queue.isEmpty() && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT;
+    }
+
+    private List<Submission> takeSubmissions() {
+        var submissions = new ArrayList<Submission>();
+        long entryBytes = 0;
+        while (!queue.isEmpty() && entryBytes < TARGET_ENTRY_BYTES) {
+            submissions.add(queue.remove());
+            entryBytes += submissions.getLast().encodedCommand().length;
+        }
+        queuedBytes -= entryBytes;
+        return submissions;
+    }
+
+    private void appendEntry(List<Submission> submissions) {
+        StateStore store = processor.getStore();
+        RandomGenerator random = environment.random();
+        var batch = new CommandBatch(
+                store.getFeatureLevel(),
+                store.findClusterIdentity().isPresent() ? null : new UUID(random.nextLong(), random.nextLong()),
+                environment.wallClock().millis(),
+                getLogTimeMillis(),
+                submissions.stream().map(Submission::encodedCommand).toList());
+        inFlightEntryCount++;
+        Futures.addCallback(
+                log.appendEntry(batch.encodeEntry()),
+                environment.scheduler(),
+                result -> {
+                    onEntryFinished();
+                    completeSubmissions(submissions, (CommandProcessor.EntryResult) result);
+                },
+                failure -> {
+                    onEntryFinished();
+                    submissions.forEach(submission -> submission.response().completeExceptionally(failure));
+                });
+    }
+
+    private void onEntryFinished() {
+        inFlightEntryCount--;
+        scheduleFlush();
+    }
+
+    private static void completeSubmissions(List<Submission> submissions, CommandProcessor.EntryResult result) {
+        for (int index = 0; index < submissions.size(); index++) {
+            CompletableFuture<Object> future = submissions.get(index).response();
+            switch (result.outcomes().get(index)) {
+                case CommandOutcome.Applied(Object response) -> future.complete(response);
+                case CommandOutcome.Refused(ErrorCode code, String message) ->
+                    future.completeExceptionally(new CinderException(code, message));
+            }
+        }
+    }
+}

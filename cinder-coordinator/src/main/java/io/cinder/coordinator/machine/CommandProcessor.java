@@ -1,0 +1,88 @@
+package io.cinder.coordinator.machine;
+
+import com.google.common.base.Suppliers;
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.ddl.DdlCommand;
+import io.cinder.protocol.rpc.Empty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/// Applies log entries to one generation of the state in memory. Confined to the event loop.
+///
+/// The leader, the followers and recovery all run this same code. A reload replaces the processor and all components,
+/// whose constructors read the store, so no component needs code to reset itself.
+public final class CommandProcessor {
+    /// The outcomes of an entry's commands, in order.
+    record EntryResult(List<CommandOutcome> outcomes) {}
+
+    private record Envelope(Command<?> command) {}
+
+    private final StateStore store;
+    private final HandlerRegistry handlers = new HandlerRegistry();
+    private final DdlOutcomes ddlOutcomes;
+
+    /// Derived at first use, when all components have registered their commands.
+    private final Supplier<RecordCodec<Envelope>> commandCodec =
+            Suppliers.memoize(() -> RecordCodec.of(Envelope.class, handlers.getCommandTypes()));
+
+    public CommandProcessor(KeyValueStore keyValueStore) {
+        store = new StateStore(keyValueStore);
+        ddlOutcomes = new DdlOutcomes(store);
+        handlers.addRead(ProbeLeader.class, _ -> Empty.INSTANCE);
+        handlers.addInternalCommand(LogTimeRecorder.RecordLogTime.class, _ -> {});
+    }
+
+    public StateStore getStore() {
+        return store;
+    }
+
+    public HandlerRegistry getHandlers() {
+        return handlers;
+    }
+
+    /// Applies a committed entry, and returns what [CommandBatcher] needs to answer its commands.
+    public Object applyEntry(long logIndex, byte[] entry) {
+        CommandBatch batch = CommandBatch.decodeEntry(entry);
+        store.beginEntry(logIndex, batch);
+        var outcomes = new ArrayList<CommandOutcome>(batch.encodedCommands().size());
+        for (byte[] encodedCommand : batch.encodedCommands()) {
+            Command<?> command = commandCodec.get().decode(encodedCommand).command();
+            outcomes.add(
+                    command instanceof DdlCommand ddl
+                            ? ddlOutcomes.applyOnce(ddl.requestId(), () -> applyCommand(ddl))
+                            : applyCommand(command));
+        }
+        store.finishEntry();
+        return new EntryResult(outcomes);
+    }
+
+    byte[] encodeCommand(Command<?> command) {
+        return commandCodec.get().encode(new Envelope(command));
+    }
+
+    private CommandOutcome applyCommand(Command<?> command) {
+        long initialWriteCount = store.getWriteCount();
+        try {
+            return new CommandOutcome.Applied(handlers.handleRequest(command));
+        } catch (CinderException failure) {
+            // A fault of this member's store is no refusal: the other members would apply the command.
+            if (isStoreFailure(failure.getCode()) || store.getWriteCount() != initialWriteCount) {
+                throw new IllegalStateException(
+                        "Cannot apply command=%s at logIndex=%d"
+                                .formatted(command.getClass().getSimpleName(), store.getLogIndex()),
+                        failure);
+            }
+            return new CommandOutcome.Refused(failure.getCode(), failure.getMessage());
+        }
+    }
+
+    private static boolean isStoreFailure(ErrorCode code) {
+        return code == ErrorCode.CORRUPT_DATA || code == ErrorCode.DISK_FAILURE || code == ErrorCode.DISK_FULL;
+    }
+}

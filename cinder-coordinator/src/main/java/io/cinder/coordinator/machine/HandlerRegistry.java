@@ -1,0 +1,78 @@
+package io.cinder.coordinator.machine;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.ddl.DdlCommand;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.rpc.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/// The commands and reads of the replicated state, by request type. Each component registers its own.
+public final class HandlerRegistry {
+    private final Map<Class<?>, Function<Object, ?>> handlers = new HashMap<>();
+    private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
+    private final List<Consumer<RequestService>> endpoints = new ArrayList<>();
+
+    HandlerRegistry() {}
+
+    /// Registers a command. Its handler depends only on the command and the replicated state, never on configuration.
+    ///
+    /// To refuse the command, the handler throws a `CinderException` before it changes anything.
+    public <R, C extends Command<R>> void addCommand(Class<C> type, Function<C, R> handler) {
+        addHandler(type, handler);
+        commandTypes.add(type);
+        endpoints.add(service -> service.serveCommand(type));
+    }
+
+    /// Registers a command as [#addCommand] does. Its handler runs only for the first copy of each request.
+    public <C extends DdlCommand> void addDdlCommand(Class<C> type, Consumer<C> handler) {
+        addCommand(type, returnEmpty(handler));
+    }
+
+    /// Registers the command of a [LeaderTask]. Other processes cannot send it.
+    ///
+    /// The state may have changed since the task decided, so the handler checks the decision again.
+    public <C extends Command<Empty>> void addInternalCommand(Class<C> type, Consumer<C> handler) {
+        addHandler(type, returnEmpty(handler));
+        commandTypes.add(type);
+    }
+
+    /// Registers a read. Its response must not share mutable objects with the state.
+    public <R, Q extends LinearizableRead<R>> void addRead(Class<Q> type, Function<Q, R> handler) {
+        addHandler(type, handler);
+        endpoints.add(service -> service.serveRead(type));
+    }
+
+    @SuppressWarnings("unchecked") // Registration ties each handler's result to its request's response type.
+    <R> R handleRequest(Request<R> request) {
+        return (R) requireNonNull(handlers.get(request.getClass())).apply(request);
+    }
+
+    List<Class<? extends Command<?>>> getCommandTypes() {
+        return commandTypes;
+    }
+
+    void registerEndpoints(RequestService service) {
+        endpoints.forEach(endpoint -> endpoint.accept(service));
+    }
+
+    private <Q, R> void addHandler(Class<Q> type, Function<Q, R> handler) {
+        checkState(!handlers.containsKey(type), "type=%s already has a handler", type.getName());
+        handlers.put(type, request -> handler.apply(type.cast(request)));
+    }
+
+    private static <C> Function<C, Empty> returnEmpty(Consumer<C> handler) {
+        return command -> {
+            handler.accept(command);
+            return Empty.INSTANCE;
+        };
+    }
+}

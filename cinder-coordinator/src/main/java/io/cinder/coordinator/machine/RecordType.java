@@ -1,0 +1,37 @@
+package io.cinder.coordinator.machine;
+
+import io.cinder.coordinator.store.KeyValueStore;
+
+/// The kinds of records in the store. Each key starts with its type's prefix, which never changes once released.
+public enum RecordType {
+    HEADER(1, KeyValueStore.Keyspace.STATE),
+    COUNTER(2, KeyValueStore.Keyspace.STATE),
+    DDL_OUTCOME(3, KeyValueStore.Keyspace.STATE),
+    NODE(4, KeyValueStore.Keyspace.STATE),
+    DATABASE(5, KeyValueStore.Keyspace.STATE),
+    TABLE(6, KeyValueStore.Keyspace.STATE),
+    PARTITION(7, KeyValueStore.Keyspace.STATE),
+    TABLET_PLACEMENT(8, KeyValueStore.Keyspace.STATE),
+    TABLET_VERSIONS(9, KeyValueStore.Keyspace.STATE),
+    OPEN_TRANSACTION(10, KeyValueStore.Keyspace.STATE),
+    LABEL(11, KeyValueStore.Keyspace.LABELS),
+    CLOSED_TRANSACTION(12, KeyValueStore.Keyspace.HISTORY),
+    LABEL_INDEX(13, KeyValueStore.Keyspace.HISTORY),
+    BINDING(14, KeyValueStore.Keyspace.HISTORY);
+
+    private final byte prefix;
+    private final KeyValueStore.Keyspace keyspace;
+
+    RecordType(int prefix, KeyValueStore.Keyspace keyspace) {
+        this.prefix = (byte) prefix;
+        this.keyspace = keyspace;
+    }
+
+    byte getPrefix() {
+        return prefix;
+    }
+
+    KeyValueStore.Keyspace getKeyspace() {
+        return keyspace;
+    }
+}

@@ -1,0 +1,40 @@
+package io.cinder.coordinator.machine;
+
+import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.rpc.Rpc;
+import java.util.function.Supplier;
+
+/// Serves the registered commands and reads over RPC. Confined to the event loop.
+public final class RequestService {
+    private final Rpc rpc;
+    private final ReplicatedLog log;
+    private final Supplier<CommandProcessor> processor;
+    private final Supplier<CommandBatcher> batcher;
+
+    /// @param processor returns the current generation of the state
+    /// @param batcher returns the batcher of the current term, or throws `NOT_LEADER`
+    public RequestService(
+            Rpc rpc, ReplicatedLog log, Supplier<CommandProcessor> processor, Supplier<CommandBatcher> batcher) {
+        this.rpc = rpc;
+        this.log = log;
+        this.processor = processor;
+        this.batcher = batcher;
+    }
+
+    public void start() {
+        processor.get().getHandlers().registerEndpoints(this);
+    }
+
+    <R, C extends Command<R>> void serveCommand(Class<C> type) {
+        rpc.registerHandler(type, command -> batcher.get().submitCommand(command));
+    }
+
+    <R, Q extends LinearizableRead<R>> void serveRead(Class<Q> type) {
+        rpc.registerHandler(
+                type,
+                read -> log.confirmLeadership()
+                        .thenApply(_ -> processor.get().getHandlers().handleRequest(read)));
+    }
+}

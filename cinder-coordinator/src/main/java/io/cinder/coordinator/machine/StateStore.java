@@ -1,0 +1,120 @@
+package io.cinder.coordinator.machine;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.membership.ClusterIdentity;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// The state machine's view of the store. Confined to the event loop.
+///
+/// It collects the writes of one log entry, and stores them in one batch with the entry's index, so the store always
+/// holds the state after a whole entry.
+public final class StateStore {
+    /// The highest cluster feature level that this release can apply. A new cluster starts at it.
+    static final int SUPPORTED_FEATURE_LEVEL = 1;
+
+    private static final long HEADER_KEY = 0;
+
+    private record Header(ClusterIdentity cluster, int featureLevel, EntryStamp stamp) {}
+
+    private final KeyValueStore store;
+    private final StoredMap<Header> headers;
+    private final Map<ByteBuffer, KeyValueStore.Mutation> pendingMutations = new LinkedHashMap<>();
+    private @Nullable Header header;
+    private boolean applying;
+    private long writeCount;
+
+    StateStore(KeyValueStore store) {
+        this.store = store;
+        this.headers = openMap(RecordType.HEADER, Header.class);
+        this.header = headers.findValue(HEADER_KEY).orElse(null);
+        checkFeatureLevel(getFeatureLevel());
+    }
+
+    public <V> StoredMap<V> openMap(RecordType recordType, Class<V> valueType) {
+        return new StoredMap<>(this, recordType, RecordCodec.of(valueType));
+    }
+
+    /// Opens the counter called `name`, which is its stored key.
+    public StoredCounter openCounter(String name) {
+        return new StoredCounter(this, name);
+    }
+
+    /// Returns the stamp of the entry that is being applied or, between entries, of the last one.
+    public EntryStamp getStamp() {
+        return header == null ? new EntryStamp(0, 0, 0) : header.stamp();
+    }
+
+    public long getLogIndex() {
+        return getStamp().logIndex();
+    }
+
+    public long getLogTimeMillis() {
+        return getStamp().logTimeMillis();
+    }
+
+    /// Returns the cluster's identity, which the first entry creates.
+    public Optional<ClusterIdentity> findClusterIdentity() {
+        return Optional.ofNullable(header).map(Header::cluster);
+    }
+
+    int getFeatureLevel() {
+        return header == null ? SUPPORTED_FEATURE_LEVEL : header.featureLevel();
+    }
+
+    long getWriteCount() {
+        return writeCount;
+    }
+
+    void beginEntry(long logIndex, CommandBatch batch) {
+        checkState(logIndex > getLogIndex(), "logIndex=%s does not exceed appliedIndex=%s", logIndex, getLogIndex());
+        checkFeatureLevel(batch.featureLevel());
+        var stamp = new EntryStamp(logIndex, batch.epochMillis(), Math.max(batch.logTimeMillis(), getLogTimeMillis()));
+        header = header == null
+                ? new Header(
+                        new ClusterIdentity(requireNonNull(batch.proposedClusterId()), 0), batch.featureLevel(), stamp)
+                : new Header(header.cluster(), Math.max(header.featureLevel(), batch.featureLevel()), stamp);
+        applying = true;
+    }
+
+    void finishEntry() {
+        headers.putValue(HEADER_KEY, requireNonNull(header));
+        store.writeBatch(List.copyOf(pendingMutations.values()));
+        pendingMutations.clear();
+        applying = false;
+    }
+
+    byte @Nullable [] readValue(KeyValueStore.Keyspace keyspace, byte[] key) {
+        KeyValueStore.Mutation pending = pendingMutations.get(ByteBuffer.wrap(key));
+        return pending == null ? store.getValue(keyspace, key) : pending.value();
+    }
+
+    void writeValue(KeyValueStore.Keyspace keyspace, byte[] key, byte @Nullable [] value) {
+        checkState(applying, "Replicated state was changed outside a log entry");
+        pendingMutations.put(ByteBuffer.wrap(key), new KeyValueStore.Mutation(keyspace, key, value));
+        writeCount++;
+    }
+
+    void scanRange(KeyValueStore.Keyspace keyspace, byte[] fromKey, byte[] toKey, KeyValueStore.EntryVisitor visitor) {
+        store.scanRange(keyspace, fromKey, toKey, visitor);
+    }
+
+    private static void checkFeatureLevel(int featureLevel) {
+        if (featureLevel > SUPPORTED_FEATURE_LEVEL) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
+                    "The cluster has featureLevel=%d, but this release supports at most %d; upgrade this coordinator"
+                            .formatted(featureLevel, SUPPORTED_FEATURE_LEVEL));
+        }
+    }
+}

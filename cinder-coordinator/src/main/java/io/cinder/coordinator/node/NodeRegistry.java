@@ -1,0 +1,176 @@
+package io.cinder.coordinator.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.membership.RegisterNode;
+import io.cinder.protocol.rpc.Empty;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/// The registered nodes and their incarnations. Confined to the event loop.
+public final class NodeRegistry {
+    /// A registration is delayed by seconds at most, in which a process cannot start this often.
+    private static final int MAX_START_NONCE_COUNT = 16;
+
+    /// Records what the leader observed of one incarnation.
+    @TypeId(201)
+    record UpdateNode(NodeIncarnation incarnation, NodeState state, NodeSpace space) implements Command<Empty> {}
+
+    private final StateStore store;
+    private final StoredMap<NodeRecord> storedNodes;
+    private final StoredCounter nodeIds;
+    private final Map<NodeId, NodeRecord> nodes = new LinkedHashMap<>();
+    private final List<Consumer<NodeId>> restartListeners = new ArrayList<>();
+    private long version;
+
+    public NodeRegistry(StateStore store, HandlerRegistry handlers) {
+        this.store = store;
+        storedNodes = store.openMap(RecordType.NODE, NodeRecord.class);
+        nodeIds = store.openCounter("nodeId");
+        storedNodes.forEachValue(this::indexNode);
+        handlers.addCommand(RegisterNode.class, this::registerNode);
+        handlers.addInternalCommand(UpdateNode.class, this::updateNode);
+    }
+
+    /// Adds a listener that runs within the command that registers a node's new incarnation.
+    public void addRestartListener(Consumer<NodeId> listener) {
+        restartListeners.add(listener);
+    }
+
+    /// Returns the log index of the last change to any node's descriptor.
+    public long getVersion() {
+        return version;
+    }
+
+    /// Returns the nodes in the order of their IDs.
+    public Collection<NodeRecord> getNodes() {
+        return Collections.unmodifiableCollection(nodes.values());
+    }
+
+    public NodeRecord getNode(NodeId nodeId) {
+        return requireNonNull(nodes.get(nodeId), () -> "Unknown nodeId=" + nodeId);
+    }
+
+    public List<NodeIncarnation> getIncarnations(List<NodeId> nodeIds) {
+        return nodeIds.stream()
+                .map(nodeId -> getNode(nodeId).descriptor().incarnation())
+                .toList();
+    }
+
+    public boolean isCurrent(NodeIncarnation incarnation) {
+        NodeRecord node = nodes.get(incarnation.nodeId());
+        return node != null && node.descriptor().incarnation().equals(incarnation);
+    }
+
+    /// Throws `STALE_INCARNATION` unless `incarnation` is its node's newest.
+    public void checkCurrent(NodeIncarnation incarnation) {
+        if (!isCurrent(incarnation)) {
+            throw new CinderException(
+                    ErrorCode.STALE_INCARNATION,
+                    "incarnation=%d is not the current one of nodeId=%s"
+                            .formatted(incarnation.number(), incarnation.nodeId()));
+        }
+    }
+
+    /// Returns whether this coordinator has applied the registration of `incarnation`.
+    boolean isRegistered(NodeIncarnation incarnation) {
+        NodeRecord node = nodes.get(incarnation.nodeId());
+        return node != null && node.descriptor().incarnation().number() >= incarnation.number();
+    }
+
+    private RegisterNode.Response registerNode(RegisterNode command) {
+        ClusterIdentity cluster = store.findClusterIdentity().orElseThrow();
+        if (command.knownCluster() != null && !cluster.equals(command.knownCluster())) {
+            throw new CinderException(
+                    ErrorCode.IDENTITY_MISMATCH,
+                    "The disk of node '%s' belongs to %s, but the coordinators have %s"
+                            .formatted(command.name(), command.knownCluster(), cluster));
+        }
+        Optional<NodeRecord> previous = nodes.values().stream()
+                .filter(node -> node.descriptor().name().equals(command.name()))
+                .findFirst();
+        return new RegisterNode.Response(
+                cluster, previous.isPresent() ? restartNode(previous.get(), command) : addNode(command));
+    }
+
+    private NodeIncarnation addNode(RegisterNode command) {
+        var incarnation = new NodeIncarnation(new NodeId(Math.toIntExact(nodeIds.incrementAndGet())), 1);
+        storeIncarnation(command, incarnation, List.of(), NodeSpace.UNKNOWN);
+        return incarnation;
+    }
+
+    private NodeIncarnation restartNode(NodeRecord previous, RegisterNode command) {
+        NodeIncarnation current = previous.descriptor().incarnation();
+        if (previous.startNonces().getLast().equals(command.startNonce())) {
+            return current;
+        }
+        // A late copy from an earlier process must not fence the running one.
+        if (previous.startNonces().contains(command.startNonce())) {
+            throw new CinderException(
+                    ErrorCode.STALE_INCARNATION,
+                    "Node '%s' has registered again since startNonce=%s"
+                            .formatted(command.name(), command.startNonce()));
+        }
+        var incarnation = new NodeIncarnation(current.nodeId(), current.number() + 1);
+        storeIncarnation(command, incarnation, previous.startNonces(), previous.space());
+        restartListeners.forEach(listener -> listener.accept(incarnation.nodeId()));
+        return incarnation;
+    }
+
+    private void storeIncarnation(
+            RegisterNode command, NodeIncarnation incarnation, List<UUID> earlierNonces, NodeSpace space) {
+        var startNonces = new ArrayList<>(earlierNonces);
+        startNonces.add(command.startNonce());
+        if (startNonces.size() > MAX_START_NONCE_COUNT) {
+            startNonces.removeFirst();
+        }
+        var descriptor = new NodeDescriptor(
+                incarnation, command.name(), command.address(), command.httpPort(), command.rack(), NodeState.ALIVE);
+        storeNode(new NodeRecord(descriptor, startNonces, store.getLogIndex(), store.getLogTimeMillis(), space));
+    }
+
+    private void updateNode(UpdateNode command) {
+        if (!isCurrent(command.incarnation())) {
+            return;
+        }
+        NodeRecord node = getNode(command.incarnation().nodeId());
+        boolean stateChanged = node.descriptor().state() != command.state();
+        storeNode(new NodeRecord(
+                node.descriptor().withState(command.state()),
+                node.startNonces(),
+                stateChanged ? store.getLogIndex() : node.changeIndex(),
+                stateChanged ? store.getLogTimeMillis() : node.changeLogTimeMillis(),
+                command.space()));
+    }
+
+    private void storeNode(NodeRecord node) {
+        storedNodes.putValue(node.getId().value(), node);
+        indexNode(node);
+    }
+
+    private void indexNode(NodeRecord node) {
+        nodes.put(node.getId(), node);
+        version = Math.max(version, node.changeIndex());
+    }
+}

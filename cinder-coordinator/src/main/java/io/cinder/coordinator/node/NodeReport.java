@@ -1,0 +1,66 @@
+package io.cinder.coordinator.node;
+
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.membership.Heartbeat;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/// What one incarnation of a node has told this leader. Confined to the event loop.
+public final class NodeReport {
+    private final Map<TabletId, Long> contiguousVersionsWithGap = new HashMap<>();
+    private Heartbeat heartbeat;
+    private long receiveLogTimeMillis;
+
+    /// Whether the gaps are those of `heartbeat`. Its durable index means nothing without them.
+    private boolean gapsComplete;
+
+    NodeReport(Heartbeat first, long logTimeMillis) {
+        heartbeat = first;
+        receiveLogTimeMillis = logTimeMillis;
+        mergeGaps(first.gaps());
+    }
+
+    public Heartbeat getHeartbeat() {
+        return heartbeat;
+    }
+
+    public long getReceiveLogTimeMillis() {
+        return receiveLogTimeMillis;
+    }
+
+    public Set<TabletId> getTabletIdsWithGap() {
+        return Collections.unmodifiableSet(contiguousVersionsWithGap.keySet());
+    }
+
+    boolean hasCompleteGaps() {
+        return gapsComplete;
+    }
+
+    void applyHeartbeat(Heartbeat next, long logTimeMillis) {
+        if (next.sequenceNumber() > heartbeat.sequenceNumber()) {
+            mergeGaps(next.gaps());
+            heartbeat = next;
+            receiveLogTimeMillis = logTimeMillis;
+        }
+    }
+
+    boolean holdsVersions(TabletId tabletId, long version, long logIndex) {
+        return gapsComplete
+                && heartbeat.durableIndex() >= logIndex
+                && contiguousVersionsWithGap.getOrDefault(tabletId, Long.MAX_VALUE) >= version;
+    }
+
+    private void mergeGaps(Heartbeat.GapReport gaps) {
+        if (gaps.baseSequenceNumber() == 0) {
+            contiguousVersionsWithGap.clear();
+            gapsComplete = true;
+        } else if (gaps.baseSequenceNumber() > heartbeat.sequenceNumber()) {
+            // Another coordinator acknowledged the changes in between.
+            gapsComplete = false;
+        }
+        gaps.closed().forEach(contiguousVersionsWithGap::remove);
+        gaps.changed().forEach(gap -> contiguousVersionsWithGap.put(gap.tabletId(), gap.contiguousVersion()));
+    }
+}

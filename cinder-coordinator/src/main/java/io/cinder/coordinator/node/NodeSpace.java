@@ -1,0 +1,24 @@
+package io.cinder.coordinator.node;
+
+/// The disk space of a node, as precisely as placement needs it.
+public record NodeSpace(long usableBytes, long capacityBytes) {
+    /// The space of a node that has not reported any.
+    public static final NodeSpace UNKNOWN = new NodeSpace(0, 0);
+
+    private static final int FULL_PERCENT = 5;
+    private static final int SIGNIFICANT_CHANGE_PERCENT = 10;
+
+    public boolean isKnown() {
+        return capacityBytes > 0;
+    }
+
+    public boolean isAlmostFull() {
+        return usableBytes < capacityBytes / 100 * FULL_PERCENT;
+    }
+
+    /// Returns whether the change from `logged` is worth a log entry.
+    boolean differsSignificantlyFrom(NodeSpace logged) {
+        return isKnown() != logged.isKnown()
+                || Math.abs(usableBytes - logged.usableBytes) > logged.usableBytes / 100 * SIGNIFICANT_CHANGE_PERCENT;
+    }
+}

@@ -1,0 +1,142 @@
+package io.cinder.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeSpace;
+import io.cinder.core.id.NodeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
+
+/// Chooses nodes for the replicas of one partition. It is deterministic, because commands use it.
+///
+/// In order of precedence, it prefers a node that is alive and not full; that is in a rack with the fewest replicas
+/// of the tablet; that has the fewest replicas of this partition, because loads concentrate on the newest partition;
+/// and that has the fewest replicas overall. The last two counts are divided by a weight for free space.
+public final class ReplicaPlacer {
+    /// The weight of a node with the mean free space. It is small, so that similar nodes have equal weights.
+    private static final int MEAN_WEIGHT = 4;
+
+    /// A new, empty node gets at most twice its share, or it would become the bottleneck of every load.
+    private static final int MAX_WEIGHT = 2 * MEAN_WEIGHT;
+
+    private enum Health {
+        USABLE,
+        ALMOST_FULL,
+        DEAD
+    }
+
+    private record Candidate(
+            NodeId nodeId, String rack, Health health, int weight, int partitionReplicaCount, int totalReplicaCount) {
+        Candidate addReplica() {
+            return new Candidate(nodeId, rack, health, weight, partitionReplicaCount + 1, totalReplicaCount + 1);
+        }
+    }
+
+    private final NavigableSet<Candidate> candidates = new TreeSet<>(Comparator.comparing(Candidate::health)
+            .thenComparingDouble(candidate -> (double) candidate.partitionReplicaCount() / candidate.weight())
+            .thenComparingDouble(candidate -> (candidate.totalReplicaCount() + 1.0) / candidate.weight())
+            .thenComparing(Candidate::nodeId));
+    private final Map<NodeId, String> racks = new HashMap<>();
+    private final Set<String> usableRacks = new HashSet<>();
+
+    /// @param partitionReplicaCounts the replicas of this partition that each node already has
+    /// @param totalReplicaCounts all replicas that each node already has
+    public ReplicaPlacer(
+            Collection<NodeRecord> nodes,
+            ToIntFunction<NodeId> partitionReplicaCounts,
+            ToIntFunction<NodeId> totalReplicaCounts) {
+        double meanUsableBytes = nodes.stream()
+                .map(NodeRecord::space)
+                .filter(NodeSpace::isKnown)
+                .mapToDouble(NodeSpace::usableBytes)
+                .average()
+                .orElse(0);
+        for (NodeRecord node : nodes) {
+            var candidate = new Candidate(
+                    node.getId(),
+                    node.descriptor().rack(),
+                    getHealth(node),
+                    computeWeight(node.space(), meanUsableBytes),
+                    partitionReplicaCounts.applyAsInt(node.getId()),
+                    totalReplicaCounts.applyAsInt(node.getId()));
+            candidates.add(candidate);
+            racks.put(candidate.nodeId(), candidate.rack());
+            if (candidate.health() == Health.USABLE) {
+                usableRacks.add(candidate.rack());
+            }
+        }
+    }
+
+    /// Returns distinct nodes for a new tablet. Dead or full nodes are the last resort; they catch up later.
+    public List<NodeId> placeTablet(int replicaCount) {
+        var nodeIds = new ArrayList<NodeId>(replicaCount);
+        while (nodeIds.size() < replicaCount) {
+            nodeIds.add(assignReplica(findBestCandidate(nodeIds).orElseThrow()));
+        }
+        return nodeIds;
+    }
+
+    /// Returns a usable node for one more replica beside those on `remainingNodeIds`, if there is one.
+    public Optional<NodeId> placeReplacement(List<NodeId> remainingNodeIds) {
+        return findBestCandidate(remainingNodeIds)
+                .filter(candidate -> candidate.health() == Health.USABLE)
+                .map(this::assignReplica);
+    }
+
+    private Optional<Candidate> findBestCandidate(List<NodeId> chosenNodeIds) {
+        List<String> chosenRacks = chosenNodeIds.stream()
+                .map(nodeId -> requireNonNull(racks.get(nodeId)))
+                .toList();
+        int idealRackReplicaCount = usableRacks.size() > chosenRacks.size()
+                ? 0
+                : usableRacks.stream()
+                        .mapToInt(rack -> Collections.frequency(chosenRacks, rack))
+                        .min()
+                        .orElse(0);
+        Candidate best = null;
+        int bestRackReplicaCount = Integer.MAX_VALUE;
+        for (Candidate candidate : candidates) {
+            if (best != null
+                    && (bestRackReplicaCount <= idealRackReplicaCount || candidate.health() != best.health())) {
+                break;
+            }
+            int rackReplicaCount = Collections.frequency(chosenRacks, candidate.rack());
+            if (rackReplicaCount < bestRackReplicaCount && !chosenNodeIds.contains(candidate.nodeId())) {
+                best = candidate;
+                bestRackReplicaCount = rackReplicaCount;
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    private NodeId assignReplica(Candidate candidate) {
+        candidates.remove(candidate);
+        candidates.add(candidate.addReplica());
+        return candidate.nodeId();
+    }
+
+    private static Health getHealth(NodeRecord node) {
+        if (!node.isAlive()) {
+            return Health.DEAD;
+        }
+        return node.space().isAlmostFull() ? Health.ALMOST_FULL : Health.USABLE;
+    }
+
+    private static int computeWeight(NodeSpace space, double meanUsableBytes) {
+        return space.isKnown()
+                ? Math.clamp(Math.round(space.usableBytes() / meanUsableBytes * MEAN_WEIGHT), 1, MAX_WEIGHT)
+                : MEAN_WEIGHT;
+    }
+}

@@ -1,0 +1,99 @@
+package io.cinder.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// The replicas of one tablet. A move adds an incoming replica, swaps it with a current one, and later removes that.
+///
+/// @param current by replica number; only these count for a majority
+/// @param outgoing former replicas that remain repair sources
+public record TabletPlacement(
+        TabletId tabletId, List<Holder> current, @Nullable Incoming incoming, List<Outgoing> outgoing) {
+    /// One assignment of the tablet to a node, made at `assignmentIndex`.
+    public record Holder(long replicaId, NodeId nodeId, long assignmentIndex) {}
+
+    /// The moment at which a replica changed its role, and the tablet's version then.
+    public record Transition(long logIndex, long logTimeMillis, long version) {}
+
+    public record Incoming(Holder holder, NodeId replacedNodeId, Transition since) {}
+
+    public record Outgoing(Holder holder, Transition since) {}
+
+    public int getMajorityCount() {
+        return current.size() / 2 + 1;
+    }
+
+    /// Returns the current replicas, then the incoming and the outgoing ones.
+    public List<Holder> getHolders() {
+        if (!isMoving()) {
+            return current;
+        }
+        var holders = new ArrayList<>(current);
+        if (incoming != null) {
+            holders.add(incoming.holder());
+        }
+        outgoing.forEach(replica -> holders.add(replica.holder()));
+        return holders;
+    }
+
+    public Optional<Holder> findHolder(NodeId nodeId) {
+        return getHolders().stream()
+                .filter(holder -> holder.nodeId().equals(nodeId))
+                .findFirst();
+    }
+
+    public List<NodeId> getCurrentNodeIds() {
+        return current.stream().map(Holder::nodeId).toList();
+    }
+
+    public boolean isMoving() {
+        return incoming != null || !outgoing.isEmpty();
+    }
+
+    public TabletDescriptor toDescriptor() {
+        return new TabletDescriptor(
+                tabletId,
+                getCurrentNodeIds(),
+                incoming == null ? List.of() : List.of(incoming.holder().nodeId()));
+    }
+
+    /// Starts a move. An outgoing replica on the target node becomes the incoming one.
+    public TabletPlacement startMove(Incoming replica) {
+        return new TabletPlacement(
+                tabletId, current, replica, removeOutgoing(replica.holder().nodeId()).outgoing);
+    }
+
+    /// Gives the incoming replica the number of the one that it replaces, which becomes outgoing.
+    public TabletPlacement completeMove(Transition now) {
+        Incoming replica = requireNonNull(incoming);
+        var swapped = new ArrayList<>(current);
+        Holder replaced = swapped.set(getCurrentNodeIds().indexOf(replica.replacedNodeId()), replica.holder());
+        return new TabletPlacement(tabletId, List.copyOf(swapped), null, appendOutgoing(replaced, now));
+    }
+
+    /// Makes the incoming replica outgoing. It may be a former member with the last copy of a version.
+    public TabletPlacement cancelMove(Transition now) {
+        return new TabletPlacement(
+                tabletId, current, null, appendOutgoing(requireNonNull(incoming).holder(), now));
+    }
+
+    public TabletPlacement removeOutgoing(NodeId nodeId) {
+        List<Outgoing> remaining = outgoing.stream()
+                .filter(replica -> !replica.holder().nodeId().equals(nodeId))
+                .toList();
+        return new TabletPlacement(tabletId, current, incoming, remaining);
+    }
+
+    private List<Outgoing> appendOutgoing(Holder holder, Transition now) {
+        return Stream.concat(outgoing.stream(), Stream.of(new Outgoing(holder, now)))
+                .toList();
+    }
+}

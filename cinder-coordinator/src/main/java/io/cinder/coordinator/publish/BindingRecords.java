@@ -1,0 +1,139 @@
+package io.cinder.coordinator.publish;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.catalog.TabletVersions;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.VersionBinding;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+
+/// Publishes commits, and keeps which transaction has which tablet version. Confined to the event loop.
+///
+/// Until a majority of replicas has bound a version durably, its record is the only way to tell committed pending
+/// data from aborted pending data. The records are on disk; the heap holds only the ranges of their keys, with which
+/// scans also skip the store's tombstones.
+public final class BindingRecords {
+    /// Deletes the records that a majority of every touched tablet no longer needs.
+    @TypeId(202)
+    record ReleaseBindings(long[] sequenceNumbers) implements Command<Empty> {}
+
+    private final StateStore store;
+    private final TabletDirectory tablets;
+    private final TabletVersions versions;
+    private final PublishFeed feed;
+    private final StoredMap<BindingRecord> records;
+    private final StoredCounter sequenceNumbers;
+    private final RangeSet<Long> retainedRanges = TreeRangeSet.create();
+    private long retainedCount;
+
+    public BindingRecords(
+            StateStore store,
+            HandlerRegistry handlers,
+            TabletDirectory tablets,
+            TabletVersions versions,
+            PublishFeed feed) {
+        this.store = store;
+        this.tablets = tablets;
+        this.versions = versions;
+        this.feed = feed;
+        records = store.openMap(RecordType.BINDING, BindingRecord.class);
+        sequenceNumbers = store.openCounter("bindingSequenceNumber");
+        records.forEachValue(this::loadRecord);
+        versions.finishRestore();
+        handlers.addInternalCommand(ReleaseBindings.class, this::releaseRecords);
+    }
+
+    public long getRetainedCount() {
+        return retainedCount;
+    }
+
+    /// Gives each tablet in `manifests` its next version, stores the bindings, and tells every holder.
+    public void publishCommit(TransactionId transactionId, List<TabletManifest> manifests) {
+        if (manifests.isEmpty()) {
+            return;
+        }
+        var bindings = new ArrayList<VersionBinding>(manifests.size());
+        var bindingsByNode = new LinkedHashMap<NodeId, List<VersionBinding>>();
+        for (TabletManifest manifest : manifests) {
+            TabletState tablet = tablets.findTablet(manifest.tabletId()).orElseThrow();
+            var binding = new VersionBinding(manifest, versions.assignNextVersion(tablet));
+            bindings.add(binding);
+            for (TabletPlacement.Holder holder : tablet.getPlacement().getHolders()) {
+                bindingsByNode
+                        .computeIfAbsent(holder.nodeId(), _ -> new ArrayList<>(2))
+                        .add(binding);
+            }
+        }
+        long sequenceNumber = sequenceNumbers.incrementAndGet();
+        records.putValue(
+                sequenceNumber, new BindingRecord(sequenceNumber, store.getLogIndex(), transactionId, bindings));
+        markRetained(sequenceNumber);
+        bindingsByNode.forEach((nodeId, nodeBindings) ->
+                feed.addEvent(nodeId, new PublishEvent.TransactionCommitted(transactionId, nodeBindings)));
+    }
+
+    /// Visits the retained records from `fromSequenceNumber` on, in commit order, until `visitor` returns false.
+    void scanRecords(long fromSequenceNumber, Predicate<BindingRecord> visitor) {
+        var stopped = new AtomicBoolean();
+        for (Range<Long> range :
+                retainedRanges.subRangeSet(Range.atLeast(fromSequenceNumber)).asRanges()) {
+            records.scanValues(range.lowerEndpoint(), range.upperEndpoint(), record -> {
+                stopped.set(!visitor.test(record));
+                return !stopped.get();
+            });
+            if (stopped.get()) {
+                return;
+            }
+        }
+    }
+
+    private void releaseRecords(ReleaseBindings command) {
+        var touchedPartitions = new LinkedHashSet<PartitionState>();
+        for (long sequenceNumber : command.sequenceNumbers()) {
+            records.findValue(sequenceNumber).ifPresent(record -> {
+                for (VersionBinding binding : record.bindings()) {
+                    tablets.findTablet(binding.manifest().tabletId())
+                            .ifPresent(tablet -> touchedPartitions.add(tablet.getPartition()));
+                }
+                records.deleteValue(sequenceNumber);
+                retainedRanges.remove(Range.closedOpen(sequenceNumber, sequenceNumber + 1));
+                retainedCount--;
+            });
+        }
+        touchedPartitions.forEach(versions::writeCheckpoint);
+    }
+
+    private void loadRecord(BindingRecord record) {
+        markRetained(record.sequenceNumber());
+        for (VersionBinding binding : record.bindings()) {
+            tablets.findTablet(binding.manifest().tabletId())
+                    .ifPresent(tablet -> versions.restoreVersion(tablet, binding.version(), record.commitIndex()));
+        }
+    }
+
+    private void markRetained(long sequenceNumber) {
+        retainedRanges.add(Range.closedOpen(sequenceNumber, sequenceNumber + 1));
+        retainedCount++;
+    }
+}

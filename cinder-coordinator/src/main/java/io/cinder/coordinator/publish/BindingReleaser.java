@@ -1,0 +1,71 @@
+package io.cinder.coordinator.publish;
+
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.publish.VersionBinding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/// Releases the binding records whose versions a majority of each tablet's current replicas has bound durably.
+public final class BindingReleaser implements LeaderTask {
+    /// At four passes a second, over three times the highest commit rate.
+    private static final int MAX_RECORDS_PER_PASS = 4000;
+
+    private final BindingRecords records;
+    private final TabletDirectory tablets;
+    private final HeartbeatTracker heartbeats;
+
+    /// Where the next pass starts, so that records which cannot be released do not hide later ones.
+    private long cursor;
+
+    public BindingReleaser(BindingRecords records, TabletDirectory tablets, HeartbeatTracker heartbeats) {
+        this.records = records;
+        this.tablets = tablets;
+        this.heartbeats = heartbeats;
+    }
+
+    @Override
+    public List<Command<?>> planCommands(long logTimeMillis) {
+        long maxDurableIndex = heartbeats.getMaxDurableIndex();
+        var candidates = new ArrayList<BindingRecord>();
+        records.scanRecords(cursor, record -> {
+            candidates.add(record);
+            return record.commitIndex() <= maxDurableIndex && candidates.size() < MAX_RECORDS_PER_PASS;
+        });
+        cursor = candidates.size() < MAX_RECORDS_PER_PASS
+                ? 0
+                : candidates.getLast().sequenceNumber() + 1;
+        long[] releasable = candidates.stream()
+                .filter(this::isReleasable)
+                .mapToLong(BindingRecord::sequenceNumber)
+                .toArray();
+        return releasable.length == 0 ? List.of() : List.of(new BindingRecords.ReleaseBindings(releasable));
+    }
+
+    private boolean isReleasable(BindingRecord record) {
+        for (VersionBinding binding : record.bindings()) {
+            Optional<TabletState> tablet = tablets.findTablet(binding.manifest().tabletId());
+            if (tablet.isPresent()
+                    && !isBoundByMajority(tablet.get().getPlacement(), binding.version(), record.commitIndex())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isBoundByMajority(TabletPlacement placement, long version, long commitIndex) {
+        int boundCount = 0;
+        for (TabletPlacement.Holder holder : placement.current()) {
+            long logIndex = Math.max(commitIndex, holder.assignmentIndex());
+            if (heartbeats.holdsVersions(holder.nodeId(), placement.tabletId(), version, logIndex)) {
+                boundCount++;
+            }
+        }
+        return boundCount >= placement.getMajorityCount();
+    }
+}

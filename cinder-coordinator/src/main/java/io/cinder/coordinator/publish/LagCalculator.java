@@ -1,0 +1,80 @@
+package io.cinder.coordinator.publish;
+
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeReport;
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.publish.PublishEvent;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+
+/// Describes the nodes for [GetClusterStatus], from the leader's heartbeats and the feed. Confined to the event loop.
+///
+/// A replica lags if it has a gap, if its node is silent, or if its node has not applied an old event of its tablet.
+public final class LagCalculator {
+    /// Three heartbeat intervals, so that the figures are at most 2 s old.
+    private static final long MAX_HEARTBEAT_AGE_MILLIS = 1500;
+
+    /// Two heartbeat intervals: a node that keeps up has reported the event by then.
+    private static final long MAX_EVENT_AGE_MILLIS = 1000;
+
+    private final TabletDirectory tablets;
+    private final PublishFeed feed;
+    private final HeartbeatTracker heartbeats;
+
+    public LagCalculator(TabletDirectory tablets, PublishFeed feed, HeartbeatTracker heartbeats) {
+        this.tablets = tablets;
+        this.feed = feed;
+        this.heartbeats = heartbeats;
+    }
+
+    public GetClusterStatus.NodeStatus describeNode(NodeRecord node, long logTimeMillis) {
+        int replicaCount = tablets.getNodeTablets(node.getId()).size();
+        Optional<NodeReport> report = heartbeats
+                .findReport(node.getId())
+                .filter(candidate -> logTimeMillis - candidate.getReceiveLogTimeMillis() <= MAX_HEARTBEAT_AGE_MILLIS);
+        if (report.isEmpty()) {
+            return new GetClusterStatus.NodeStatus(
+                    node.descriptor(),
+                    false,
+                    replicaCount,
+                    replicaCount,
+                    0,
+                    node.space().usableBytes(),
+                    node.space().capacityBytes());
+        }
+        Heartbeat heartbeat = report.get().getHeartbeat();
+        int laggingCount = feed.findItemsAfter(node.getId(), heartbeat.appliedIndex())
+                .map(unappliedItems -> countLaggingReplicas(report.get(), unappliedItems, logTimeMillis))
+                .orElse(replicaCount);
+        return new GetClusterStatus.NodeStatus(
+                node.descriptor(),
+                true,
+                replicaCount,
+                Math.min(laggingCount, replicaCount),
+                heartbeat.maxSegmentCount(),
+                heartbeat.usableBytes(),
+                heartbeat.capacityBytes());
+    }
+
+    private static int countLaggingReplicas(
+            NodeReport report, List<PublishFeed.Item> unappliedItems, long logTimeMillis) {
+        var laggingIds = new HashSet<>(report.getTabletIdsWithGap());
+        for (PublishFeed.Item item : unappliedItems) {
+            if (item.event() instanceof PublishEvent.ReplicasAssigned assigned) {
+                assigned.assignments().stream()
+                        .filter(assignment -> assignment.version() > 0)
+                        .forEach(assignment -> laggingIds.add(assignment.tabletId()));
+            } else if (item.event() instanceof PublishEvent.TransactionCommitted committed
+                    && logTimeMillis - item.stamp().logTimeMillis() > MAX_EVENT_AGE_MILLIS) {
+                committed
+                        .bindings()
+                        .forEach(binding -> laggingIds.add(binding.manifest().tabletId()));
+            }
+        }
+        return laggingIds.size();
+    }
+}

@@ -1,0 +1,78 @@
+package io.cinder.coordinator.publish;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.publish.PollPublishes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/// Answers the nodes' long polls from the [PublishFeed], on leaders and followers. Confined to the event loop.
+public final class PollService {
+    /// Bounds how long the poll of a node that has gone stays in memory.
+    private static final Duration MAX_WAIT = Duration.ofSeconds(30);
+
+    private record WaitingPoll(
+            PollPublishes request, CompletableFuture<PollPublishes.Response> response, Cancellable timer) {}
+
+    private final Scheduler scheduler;
+    private final Supplier<PublishFeed> feed;
+    private final ListMultimap<NodeId, WaitingPoll> waitingPolls = ArrayListMultimap.create();
+    private boolean notificationScheduled;
+
+    /// @param feed returns the feed of the current generation of the state
+    public PollService(Scheduler scheduler, Supplier<PublishFeed> feed) {
+        this.scheduler = scheduler;
+        this.feed = feed;
+    }
+
+    public CompletableFuture<PollPublishes.Response> pollEvents(PollPublishes request) {
+        PollPublishes.Response available = readEvents(request);
+        if (!(available instanceof PollPublishes.Events events)
+                || !events.events().isEmpty()) {
+            return CompletableFuture.completedFuture(available);
+        }
+        var response = new CompletableFuture<PollPublishes.Response>();
+        Cancellable timer = scheduler.schedule(Comparators.min(request.maxWait(), MAX_WAIT), () -> {
+            response.complete(readEvents(request));
+            waitingPolls.get(request.nodeId()).removeIf(poll -> poll.response().isDone());
+        });
+        waitingPolls.put(request.nodeId(), new WaitingPoll(request, response, timer));
+        return response;
+    }
+
+    /// Answers the polls in a later task, so that entries which are applied together share one response per node.
+    public void onEntryApplied() {
+        if (!notificationScheduled) {
+            notificationScheduled = true;
+            scheduler.execute(() -> {
+                notificationScheduled = false;
+                feed.get().notifyAndEvict(this::answerPolls);
+            });
+        }
+    }
+
+    private void answerPolls(NodeId nodeId) {
+        for (WaitingPoll poll : waitingPolls.removeAll(nodeId)) {
+            poll.timer().cancel();
+            poll.response().complete(readEvents(poll.request()));
+        }
+    }
+
+    private PollPublishes.Response readEvents(PollPublishes request) {
+        Optional<List<PublishFeed.Item>> items = feed.get().findItemsAfter(request.nodeId(), request.afterIndex());
+        if (items.isEmpty()) {
+            return new PollPublishes.Truncated();
+        }
+        // A follower can be behind the node's cursor, which must not move backwards.
+        return new PollPublishes.Events(
+                Math.max(request.afterIndex(), feed.get().getLastIndex()),
+                items.get().stream().map(PublishFeed.Item::event).toList());
+    }
+}

@@ -1,0 +1,85 @@
+package io.cinder.coordinator.replication;
+
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.placement.ReplicaPlacer;
+import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReplicaAssignment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+
+/// Places the tablets of new partitions, and assigns them to their nodes. Confined to the event loop.
+public final class PartitionAllocator {
+    /// Twice the design target, and what a 1 GB heap holds with room to reload the state.
+    private static final int MAX_REPLICA_COUNT = 2_000_000;
+
+    private final NodeRegistry nodes;
+    private final TabletDirectory tablets;
+    private final PublishFeed feed;
+
+    public PartitionAllocator(NodeRegistry nodes, TabletDirectory tablets, PublishFeed feed) {
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.feed = feed;
+    }
+
+    /// Throws unless the cluster can hold `partitionCount` more partitions of the table.
+    public void checkCapacity(TableDefinition table, int partitionCount) {
+        int nodeCount = nodes.getNodes().size();
+        if (nodeCount < table.replicaCount()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Table '%s' has replication_num=%d, but the cluster has nodeCount=%d"
+                            .formatted(table.name(), table.replicaCount(), nodeCount));
+        }
+        long addedCount = (long) partitionCount * table.schema().bucketCount() * table.replicaCount();
+        if (tablets.getReplicaCount() + addedCount > MAX_REPLICA_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Table '%s' needs %d more replicas, but the cluster has %d of at most %d"
+                            .formatted(table.name(), addedCount, tablets.getReplicaCount(), MAX_REPLICA_COUNT));
+        }
+    }
+
+    /// Creates an empty partition. The command has called [#checkCapacity].
+    public PartitionState createPartition(TableState table, long key) {
+        PartitionState partition = tablets.addPartition(
+                table, key, placeTablets(table.getDescriptor().definition()));
+        var assignmentsByNode = new TreeMap<NodeId, List<ReplicaAssignment>>();
+        for (TabletState tablet : partition.getTablets()) {
+            for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {
+                assignmentsByNode
+                        .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                        .add(tablet.createAssignment(nodeId));
+            }
+        }
+        assignmentsByNode.forEach((nodeId, assignments) ->
+                feed.addEvent(nodeId, new PublishEvent.ReplicasAssigned(table.getDescriptor(), assignments)));
+        return partition;
+    }
+
+    private List<List<NodeId>> placeTablets(TableDefinition table) {
+        var placer = new ReplicaPlacer(
+                nodes.getNodes(),
+                _ -> 0,
+                nodeId -> tablets.getNodeTablets(nodeId).size());
+        var nodeIdsByBucket = new ArrayList<List<NodeId>>();
+        for (int bucketIndex = 0; bucketIndex < table.schema().bucketCount(); bucketIndex++) {
+            var nodeIds = new ArrayList<>(placer.placeTablet(table.replicaCount()));
+            // Spreads each replica number over the nodes too, for reads that are fixed to one number.
+            Collections.rotate(nodeIds, bucketIndex);
+            nodeIdsByBucket.add(nodeIds);
+        }
+        return nodeIdsByBucket;
+    }
+}

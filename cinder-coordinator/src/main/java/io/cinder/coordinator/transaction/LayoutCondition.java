@@ -1,0 +1,51 @@
+package io.cinder.coordinator.transaction;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.util.Optional;
+
+/// Requires that the table, its schema and the touched partitions are still those for which the rows were encoded.
+public final class LayoutCondition implements CommitCondition {
+    private final CatalogState catalog;
+    private final TabletDirectory tablets;
+
+    public LayoutCondition(CatalogState catalog, TabletDirectory tablets) {
+        this.catalog = catalog;
+        this.tablets = tablets;
+    }
+
+    @Override
+    public Optional<String> findViolation(OpenTransaction transaction, CommitTransaction commit) {
+        TableId tableId = transaction.request().tableId();
+        Optional<TableState> table = catalog.findTable(tableId);
+        if (table.isEmpty()) {
+            return Optional.of("The table with tableId=%s was dropped during the load".formatted(tableId));
+        }
+        int schemaVersion = table.get().getDescriptor().getSchema().version();
+        if (schemaVersion != commit.schemaVersion()) {
+            return Optional.of("The rows were encoded with schemaVersion=%d, but the table now has schemaVersion=%d"
+                    .formatted(commit.schemaVersion(), schemaVersion));
+        }
+        for (TabletManifest manifest : commit.tablets()) {
+            if (!isWritable(manifest.tabletId(), tableId)) {
+                return Optional.of("The partition of tabletId=%s was dropped or replaced during the load"
+                        .formatted(manifest.tabletId()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isWritable(TabletId tabletId, TableId tableId) {
+        return tablets.findTablet(tabletId)
+                .map(TabletState::getPartition)
+                .filter(partition ->
+                        !partition.isDropped() && partition.getTable().getId().equals(tableId))
+                .isPresent();
+    }
+}

@@ -1,0 +1,134 @@
+package io.cinder.coordinator.transaction;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.TransactionRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The open transactions, and the one place where a transaction closes. Confined to the event loop.
+public final class OpenTransactions {
+    /// A reason can quote input, and is stored for the history retention.
+    private static final int MAX_REASON_LENGTH = 1000;
+
+    private record RequestKey(NodeIncarnation loader, long requestNumber) {
+        RequestKey(BeginTransaction request) {
+            this(request.loader(), request.requestNumber());
+        }
+    }
+
+    private record LabelKey(DatabaseId databaseId, Label label) {}
+
+    private final StateStore store;
+    private final StoredMap<OpenTransaction> storedTransactions;
+    private final StoredCounter transactionIds;
+
+    /// In the order of their IDs.
+    private final Map<TransactionId, OpenTransaction> transactions = new LinkedHashMap<>();
+
+    private final Map<RequestKey, OpenTransaction> transactionsByRequest = new HashMap<>();
+    private final ListMultimap<LabelKey, OpenTransaction> transactionsByLabel = ArrayListMultimap.create();
+    private final List<Consumer<TransactionRecord>> closeListeners = new ArrayList<>();
+
+    public OpenTransactions(StateStore store) {
+        this.store = store;
+        storedTransactions = store.openMap(RecordType.OPEN_TRANSACTION, OpenTransaction.class);
+        transactionIds = store.openCounter("transactionId");
+        storedTransactions.forEachValue(this::indexTransaction);
+    }
+
+    /// Adds a listener that runs within the command that commits or aborts a transaction, and may change state.
+    public void addCloseListener(Consumer<TransactionRecord> listener) {
+        closeListeners.add(listener);
+    }
+
+    public Optional<OpenTransaction> findTransaction(TransactionId transactionId) {
+        return Optional.ofNullable(transactions.get(transactionId));
+    }
+
+    /// Returns the open transactions, oldest first.
+    public Collection<OpenTransaction> getTransactions() {
+        return Collections.unmodifiableCollection(transactions.values());
+    }
+
+    public void abortTransaction(OpenTransaction transaction, String reason) {
+        closeTransaction(
+                transaction,
+                new TransactionRecord.Aborted(
+                        store.getStamp().epochMillis(), Ascii.truncate(reason, MAX_REASON_LENGTH, "...")));
+    }
+
+    /// Returns whether the ID has been allocated and is not open. That never changes again.
+    boolean isClosed(TransactionId transactionId) {
+        return transactionId.value() <= transactionIds.getValue() && !transactions.containsKey(transactionId);
+    }
+
+    /// Returns the lowest ID that is open or not yet allocated.
+    long getFirstUnclosedId() {
+        return transactions.isEmpty()
+                ? transactionIds.getValue() + 1
+                : transactions.keySet().iterator().next().value();
+    }
+
+    /// Returns the open transactions with this label, oldest first.
+    List<OpenTransaction> copyAttempts(DatabaseId databaseId, @Nullable Label label) {
+        return label == null ? List.of() : List.copyOf(transactionsByLabel.get(new LabelKey(databaseId, label)));
+    }
+
+    Optional<OpenTransaction> findByRequest(BeginTransaction request) {
+        return Optional.ofNullable(transactionsByRequest.get(new RequestKey(request)));
+    }
+
+    OpenTransaction openTransaction(DatabaseId databaseId, BeginTransaction request) {
+        var transaction = new OpenTransaction(
+                new TransactionId(transactionIds.incrementAndGet()),
+                databaseId,
+                request,
+                store.getStamp().epochMillis(),
+                store.getLogTimeMillis() + request.timeout().toMillis());
+        storedTransactions.putValue(transaction.id().value(), transaction);
+        indexTransaction(transaction);
+        return transaction;
+    }
+
+    void closeTransaction(OpenTransaction transaction, TransactionRecord.Status status) {
+        checkState(transactions.remove(transaction.id()) != null, "transactionId=%s is not open", transaction.id());
+        transactionsByRequest.remove(new RequestKey(transaction.request()));
+        Label label = transaction.request().label();
+        if (label != null) {
+            transactionsByLabel.remove(new LabelKey(transaction.databaseId(), label), transaction);
+        }
+        storedTransactions.deleteValue(transaction.id().value());
+        TransactionRecord record = transaction.toRecord(status);
+        closeListeners.forEach(listener -> listener.accept(record));
+    }
+
+    private void indexTransaction(OpenTransaction transaction) {
+        transactions.put(transaction.id(), transaction);
+        transactionsByRequest.put(new RequestKey(transaction.request()), transaction);
+        Label label = transaction.request().label();
+        if (label != null) {
+            transactionsByLabel.put(new LabelKey(transaction.databaseId(), label), transaction);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.cinder.coordinator.transaction;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.label.LabelTable;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.publish.BindingRecords;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.protocol.transaction.TransactionRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/// The commit check, on which exactly-once loading rests. Confined to the event loop.
+///
+/// One command checks the transaction, assigns its versions, records its label and aborts the label's other attempts,
+/// so no abort, retry, restart or DDL can come between those steps.
+public final class TransactionCommitter {
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final OpenTransactions transactions;
+    private final TransactionHistory history;
+    private final LabelTable labels;
+    private final QuorumCheck quorumCheck;
+    private final BindingRecords bindingRecords;
+    private final List<CommitCondition> conditions = new ArrayList<>();
+
+    public TransactionCommitter(
+            StateStore store,
+            CatalogState catalog,
+            OpenTransactions transactions,
+            TransactionHistory history,
+            LabelTable labels,
+            QuorumCheck quorumCheck,
+            BindingRecords bindingRecords) {
+        this.store = store;
+        this.catalog = catalog;
+        this.transactions = transactions;
+        this.history = history;
+        this.labels = labels;
+        this.quorumCheck = quorumCheck;
+        this.bindingRecords = bindingRecords;
+    }
+
+    /// Adds a condition for every commit. Conditions are checked in the order in which they were added.
+    public void addCondition(CommitCondition condition) {
+        conditions.add(condition);
+    }
+
+    /// Applies `commit`. A command that commits rows together with its own state calls this from its handler.
+    public CommitTransaction.Response commitTransaction(CommitTransaction commit) {
+        Optional<OpenTransaction> open = transactions.findTransaction(commit.transactionId());
+        if (open.isEmpty()) {
+            return getClosedOutcome(commit);
+        }
+        OpenTransaction transaction = open.get();
+        validateRequest(transaction, commit);
+        Optional<CommittedLoad> winner = findCommittedLoad(commit);
+        if (winner.isPresent()) {
+            abortLoser(transaction, winner.get().transactionId());
+            return new CommitTransaction.LabelCommitted(winner.get());
+        }
+        for (CommitCondition condition : conditions) {
+            Optional<String> violation = condition.findViolation(transaction, commit);
+            if (violation.isPresent()) {
+                transactions.abortTransaction(transaction, violation.get());
+                return new CommitTransaction.Aborted(violation.get());
+            }
+        }
+        if (!quorumCheck.hasQuorum(commit)) {
+            return new CommitTransaction.StaleAcknowledgements();
+        }
+        applyCommit(transaction, commit);
+        return new CommitTransaction.Committed(store.getLogIndex());
+    }
+
+    private void applyCommit(OpenTransaction transaction, CommitTransaction commit) {
+        bindingRecords.publishCommit(transaction.id(), commit.tablets());
+        Label label = commit.label();
+        if (label != null) {
+            labels.addLoad(catalog.findTable(commit.tableId()).orElseThrow(), label, commit);
+        }
+        transactions.closeTransaction(
+                transaction,
+                new TransactionRecord.Committed(
+                        store.getStamp().epochMillis(), store.getLogIndex(), commit.counters()));
+        transactions
+                .copyAttempts(transaction.databaseId(), label)
+                .forEach(loser -> abortLoser(loser, transaction.id()));
+    }
+
+    private void abortLoser(OpenTransaction loser, TransactionId winnerId) {
+        transactions.abortTransaction(loser, "The label was committed by transactionId=" + winnerId);
+    }
+
+    /// Answers a commit that is repeated or late. A missing record is never taken for an abort.
+    private CommitTransaction.Response getClosedOutcome(CommitTransaction commit) {
+        TransactionRecord.Status status = history.findRecord(commit.transactionId())
+                .map(TransactionRecord::status)
+                .orElse(null);
+        if (status instanceof TransactionRecord.Committed committed) {
+            return new CommitTransaction.Committed(committed.commitIndex());
+        }
+        Optional<CommittedLoad> load = findCommittedLoad(commit);
+        if (load.isPresent()) {
+            return load.get().transactionId().equals(commit.transactionId())
+                    ? new CommitTransaction.Committed(load.get().commitIndex())
+                    : new CommitTransaction.LabelCommitted(load.get());
+        }
+        if (status instanceof TransactionRecord.Aborted aborted) {
+            return new CommitTransaction.Aborted(aborted.reason());
+        }
+        throw new CinderException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "transactionId=%s is not open and has no record in the history".formatted(commit.transactionId()));
+    }
+
+    private Optional<CommittedLoad> findCommittedLoad(CommitTransaction commit) {
+        Label label = commit.label();
+        return label == null
+                ? Optional.empty()
+                : catalog.findTable(commit.tableId())
+                        .flatMap(table -> labels.findLoad(table.getDescriptor().databaseId(), label));
+    }
+
+    private static void validateRequest(OpenTransaction transaction, CommitTransaction commit) {
+        BeginTransaction begin = transaction.request();
+        if (!begin.tableId().equals(commit.tableId()) || !Objects.equals(begin.label(), commit.label())) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "transactionId=%s began with tableId=%s and label=%s, but commits with tableId=%s and label=%s"
+                            .formatted(
+                                    transaction.id(),
+                                    begin.tableId(),
+                                    begin.label(),
+                                    commit.tableId(),
+                                    commit.label()));
+        }
+        Set<TabletId> tabletIds = HashSet.newHashSet(commit.tablets().size());
+        for (TabletManifest manifest : commit.tablets()) {
+            if (!tabletIds.add(manifest.tabletId()) || manifest.segmentCount() < 1 || manifest.rowCount() < 1) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "transactionId=%s has a repeated or empty manifest=%s".formatted(transaction.id(), manifest));
+            }
+        }
+    }
+}

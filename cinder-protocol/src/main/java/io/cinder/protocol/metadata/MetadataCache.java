@@ -1,0 +1,116 @@
+package io.cinder.protocol.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.PartitionId;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.membership.NodeDescriptor;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/// An immutable copy of the catalog and the nodes at `logIndex`, and of each table as it was last read.
+record MetadataCache(
+        long logIndex,
+        Catalog catalog,
+        long nodesVersion,
+        ImmutableMap<NodeId, NodeDescriptor> nodes,
+        Map<TableId, TableSnapshot> tables) {
+    static final MetadataCache EMPTY = new MetadataCache(0, Catalog.EMPTY, 0, ImmutableMap.of(), Map.of());
+
+    ReadSnapshot createRequest(Collection<TableId> tableIds) {
+        var knownTables = new ArrayList<ReadSnapshot.KnownTable>();
+        for (TableId tableId : tableIds) {
+            TableSnapshot table = tables.get(tableId);
+            knownTables.add(new ReadSnapshot.KnownTable(tableId, table == null ? 0 : table.logIndex()));
+        }
+        return new ReadSnapshot(catalog.version(), nodesVersion, knownTables);
+    }
+
+    /// Returns the cache that results from the response to [#createRequest].
+    MetadataCache applyResponse(ReadSnapshot.Response response) {
+        checkState(
+                response.logIndex() >= logIndex,
+                "A linearizable read returned logIndex=%s after logIndex=%s",
+                response.logIndex(),
+                logIndex);
+        Catalog newCatalog = Objects.requireNonNullElse(response.catalog(), catalog);
+        var newTables = new HashMap<>(tables);
+        if (response.catalog() != null) {
+            newTables
+                    .keySet()
+                    .retainAll(newCatalog.tables().stream()
+                            .map(TableDescriptor::id)
+                            .collect(Collectors.toSet()));
+        }
+        for (ReadSnapshot.TableDelta delta : response.tables()) {
+            TableDescriptor descriptor = newCatalog.findTable(delta.tableId()).orElseThrow();
+            newTables.put(
+                    delta.tableId(),
+                    new TableSnapshot(descriptor, response.logIndex(), delta.layoutVersion(), mergePartitions(delta)));
+        }
+        return new MetadataCache(
+                response.logIndex(),
+                newCatalog,
+                response.nodesVersion(),
+                mergeNodes(response.changedNodes()),
+                newTables);
+    }
+
+    /// Returns the snapshot of tables that were all part of the last read.
+    ClusterSnapshot getSnapshot(List<TableId> tableIds) {
+        var selectedTables = new LinkedHashMap<TableId, TableSnapshot>();
+        for (TableId tableId : tableIds) {
+            TableSnapshot table = tables.get(tableId);
+            if (table != null) {
+                selectedTables.put(tableId, table);
+            }
+        }
+        return new ClusterSnapshot(logIndex, catalog, selectedTables);
+    }
+
+    private ImmutableMap<NodeId, NodeDescriptor> mergeNodes(List<NodeDescriptor> changedNodes) {
+        if (changedNodes.isEmpty()) {
+            return nodes;
+        }
+        var merged = new TreeMap<>(nodes);
+        changedNodes.forEach(node -> merged.put(node.getId(), node));
+        return ImmutableMap.copyOf(merged);
+    }
+
+    private NavigableMap<Long, PartitionSnapshot> mergePartitions(ReadSnapshot.TableDelta delta) {
+        TableSnapshot base = tables.get(delta.tableId());
+        NavigableMap<Long, PartitionSnapshot> known =
+                base == null ? Collections.emptyNavigableMap() : base.partitions();
+        List<PartitionId> remainingIds = delta.remainingPartitionIds();
+        if (remainingIds == null && delta.changedPartitions().isEmpty()) {
+            return known;
+        }
+        var merged = new TreeMap<>(known);
+        if (remainingIds != null) {
+            var remaining = new HashSet<>(remainingIds);
+            merged.values()
+                    .removeIf(partition ->
+                            !remaining.contains(partition.descriptor().id()));
+        }
+        for (ReadSnapshot.PartitionDelta change : delta.changedPartitions()) {
+            PartitionDescriptor descriptor = Objects.requireNonNullElseGet(
+                    change.descriptor(),
+                    () -> requireNonNull(known.get(change.key())).descriptor());
+            merged.put(change.key(), new PartitionSnapshot(descriptor, change.tabletVersions()));
+        }
+        return Collections.unmodifiableNavigableMap(merged);
+    }
+}

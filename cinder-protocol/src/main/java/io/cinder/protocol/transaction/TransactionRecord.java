@@ -1,0 +1,31 @@
+package io.cinder.protocol.transaction;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import org.jspecify.annotations.Nullable;
+
+/// The full record of one attempt at a load. The coordinator keeps it for the history retention after it closes.
+public record TransactionRecord(
+        TransactionId id,
+        DatabaseId databaseId,
+        TableId tableId,
+        @Nullable Label label,
+        String userName,
+        NodeId loaderNodeId,
+        long beginEpochMillis,
+        Status status) {
+    public sealed interface Status {}
+
+    @TypeId(1)
+    public record Running() implements Status {}
+
+    @TypeId(2)
+    public record Committed(long commitEpochMillis, long commitIndex, LoadCounters counters) implements Status {}
+
+    @TypeId(3)
+    public record Aborted(long abortEpochMillis, String reason) implements Status {}
+}
