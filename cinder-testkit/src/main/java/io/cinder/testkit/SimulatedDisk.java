@@ -1,0 +1,179 @@
+package io.cinder.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/// A storage device in memory, and the faults that a test can inject into it. It is for one thread.
+public final class SimulatedDisk {
+    private final RandomGenerator random;
+    private Namespace namespace = new Namespace();
+    private int generation;
+    private long capacityBytes = 1L << 40;
+    private long usedBytes;
+    private double errorProbability;
+    private boolean syncIgnored;
+    private long syncCount;
+    private int operationsUntilCrash;
+    private @Nullable Runnable crash;
+
+    public SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /// Returns a view whose calls fail once its process has ended, or the disk has lost power or been replaced.
+    public Disk mount() {
+        return new MountedDisk(this, namespace, generation);
+    }
+
+    /// Drops or tears unsynced writes, creations, renames and deletions, each independently.
+    public void failPower() {
+        namespace.failPower(random);
+        replaceNamespace(namespace);
+    }
+
+    /// Copies the current contents, unsynced changes included.
+    public Snapshot takeSnapshot() {
+        return new Snapshot(namespace.copy());
+    }
+
+    /// Replaces the contents, as with an old disk. The process must restart afterwards.
+    public void restoreSnapshot(Snapshot snapshot) {
+        replaceNamespace(snapshot.namespace.copy());
+    }
+
+    /// Deletes everything, as with a new disk. The process must restart afterwards.
+    public void wipe() {
+        replaceNamespace(new Namespace());
+    }
+
+    /// Makes writes fail that would raise [#getUsedBytes] above `capacityBytes`.
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    /// Makes each read, change or sync fail with `probability`.
+    public void setErrorProbability(double probability) {
+        errorProbability = probability;
+    }
+
+    /// Makes syncs succeed without effect, to prove that a checker detects lost data.
+    public void setSyncIgnored(boolean ignored) {
+        syncIgnored = ignored;
+    }
+
+    /// Returns the sorted paths of all files.
+    public List<String> listFiles() {
+        return listFiles(inode -> !inode.isDirectory());
+    }
+
+    public void flipBit(String path, long bitIndex) {
+        getInode(path).flipBit(bitIndex);
+    }
+
+    /// Flips one bit of a non-empty file that `pathFilter` accepts, and returns its path if there is such a file.
+    public Optional<String> flipRandomBit(Predicate<String> pathFilter) {
+        List<String> paths = listFiles(inode -> inode.getSizeBytes() > 0).stream()
+                .filter(pathFilter)
+                .toList();
+        if (paths.isEmpty()) {
+            return Optional.empty();
+        }
+        String path = paths.get(random.nextInt(paths.size()));
+        flipBit(path, random.nextLong((long) getInode(path).getSizeBytes() * Byte.SIZE));
+        return Optional.of(path);
+    }
+
+    void unmount() {
+        generation++;
+        crash = null;
+    }
+
+    void setCrashPoint(int operationCount, Runnable crash) {
+        this.operationsUntilCrash = operationCount;
+        this.crash = crash;
+    }
+
+    void checkMounted(int mountGeneration) throws IOException {
+        if (mountGeneration != generation) {
+            throw new IOException("The disk is no longer mounted");
+        }
+    }
+
+    void beginRead(int mountGeneration) throws IOException {
+        checkMounted(mountGeneration);
+        if (errorProbability > 0 && random.nextDouble() < errorProbability) {
+            throw new IOException("Input/output error");
+        }
+    }
+
+    void beginChange(int mountGeneration) throws IOException {
+        checkMounted(mountGeneration);
+        if (crash != null && operationsUntilCrash-- == 0) {
+            crash.run();
+        }
+        beginRead(mountGeneration);
+    }
+
+    /// Returns whether the sync takes effect.
+    boolean beginSync(int mountGeneration) throws IOException {
+        beginChange(mountGeneration);
+        syncCount++;
+        return !syncIgnored;
+    }
+
+    /// Accounts for a change of file size, which may be negative.
+    void allocateBytes(long sizeBytes) throws IOException {
+        if (sizeBytes > 0 && usedBytes + sizeBytes > capacityBytes) {
+            throw new IOException("No space left on device");
+        }
+        usedBytes += sizeBytes;
+    }
+
+    private Inode getInode(String path) {
+        return requireNonNull(namespace.getEntries().get(path), path);
+    }
+
+    private List<String> listFiles(Predicate<Inode> filter) {
+        return namespace.getEntries().entrySet().stream()
+                .filter(entry -> filter.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void replaceNamespace(Namespace replacement) {
+        unmount();
+        namespace = replacement;
+        usedBytes = replacement.getEntries().values().stream()
+                .mapToLong(Inode::getSizeBytes)
+                .sum();
+    }
+
+    /// The contents of a disk at one time. It can be restored repeatedly, to any disk.
+    public static final class Snapshot {
+        private final Namespace namespace;
+
+        private Snapshot(Namespace namespace) {
+            this.namespace = namespace;
+        }
+    }
+}

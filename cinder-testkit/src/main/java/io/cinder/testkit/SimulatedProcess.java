@@ -1,0 +1,142 @@
+package io.cinder.testkit;
+
+import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.rpc.TransportRpc;
+import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.Transport;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/// A process and its machine. The address, disk and wall clock outlive a restart. The [Environment], [Transport] and
+/// [Rpc] belong to one run, and do nothing once it has ended.
+public final class SimulatedProcess {
+    private static final Instant WALL_CLOCK_ORIGIN = Instant.parse("2027-01-01T00:00:00Z");
+
+    private final Simulation simulation;
+    private final Address address;
+    private final SplittableRandom random;
+    private final SimulatedDisk disk;
+    private long wallClockOffsetNanos;
+    private long maxWorkerDelayNanos = Duration.ofMillis(2).toNanos();
+    private Run run;
+    private @Nullable Rpc rpc;
+
+    SimulatedProcess(Simulation simulation, Address address, SplittableRandom random) {
+        this.simulation = simulation;
+        this.address = address;
+        this.random = random;
+        this.disk = new SimulatedDisk(random.split());
+        this.run = createRun();
+    }
+
+    public String getName() {
+        return address.host();
+    }
+
+    public Address getAddress() {
+        return address;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    public Environment getEnvironment() {
+        return run.environment();
+    }
+
+    public Transport getTransport() {
+        return run.transport();
+    }
+
+    /// Returns this run's endpoint. The first call makes it the listener of the transport.
+    public Rpc getRpc() {
+        if (rpc == null) {
+            rpc = new TransportRpc(run.scheduler(), run.transport(), random.split());
+        }
+        return rpc;
+    }
+
+    /// Returns true for a paused process too.
+    public boolean isRunning() {
+        return !run.scheduler().isStopped();
+    }
+
+    public boolean isPaused() {
+        return run.scheduler().isPaused();
+    }
+
+    /// Acts like SIGSTOP: frames, timers and worker tasks wait for [#resume].
+    public void pause() {
+        run.scheduler().pause();
+    }
+
+    public void resume() {
+        run.scheduler().resume();
+    }
+
+    /// Acts like SIGKILL: unsynced writes survive, and peers see their connections close.
+    public void kill() {
+        if (isRunning()) {
+            stopRun();
+            run.transport().closeConnections();
+        }
+    }
+
+    /// Ends the process without notice to its peers, and drops or tears its unsynced writes.
+    public void failPower() {
+        stopRun();
+        disk.failPower();
+    }
+
+    /// Fails the power in the middle of a task, once `operationCount` more disk changes or syncs have succeeded.
+    public void failPowerAfterDiskOperations(int operationCount) {
+        disk.setCrashPoint(operationCount, this::failPower);
+    }
+
+    /// Kills the process in the middle of a task, once `operationCount` more disk changes or syncs have succeeded.
+    public void killAfterDiskOperations(int operationCount) {
+        disk.setCrashPoint(operationCount, this::kill);
+    }
+
+    /// Kills the process if it runs, and starts a new run. The caller then builds its services again.
+    public void restart() {
+        kill();
+        run = createRun();
+        rpc = null;
+    }
+
+    /// Moves the wall clock by `offset`, which may be negative.
+    public void jumpWallClock(Duration offset) {
+        wallClockOffsetNanos += offset.toNanos();
+    }
+
+    /// Sets the longest time from the submission of a worker task to its completion.
+    public void setMaxWorkerDelay(Duration maxDelay) {
+        maxWorkerDelayNanos = maxDelay.toNanos();
+    }
+
+    @Override
+    public String toString() {
+        return getName();
+    }
+
+    private void stopRun() {
+        run.scheduler().stop();
+        disk.unmount();
+    }
+
+    private Run createRun() {
+        var scheduler = new SimulatedScheduler(simulation, address.host(), random.nextLong(1L << 50));
+        var workers = new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1));
+        InstantSource wallClock = () -> WALL_CLOCK_ORIGIN.plusNanos(simulation.getNanoTime() + wallClockOffsetNanos);
+        var environment = new Environment(scheduler, workers, disk.mount(), wallClock, random.split());
+        return new Run(scheduler, environment, simulation.getNetwork().createTransport(address, scheduler));
+    }
+
+    private record Run(SimulatedScheduler scheduler, Environment environment, SimulatedTransport transport) {}
+}
