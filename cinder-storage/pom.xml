@@ -14,6 +14,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cinder</groupId>
       <artifactId>cinder-protocol</artifactId>
       <version>${project.version}</version>

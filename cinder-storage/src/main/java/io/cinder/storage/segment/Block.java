@@ -1,0 +1,64 @@
+package io.cinder.storage.segment;
+
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.schema.PhysicalType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// The header of up to 1,024 rows of a chunk.
+///
+/// @param values the longs, codes or high words of the rows that are not NULL
+/// @param lowWords present for wide decimals only
+record Block(
+        int rowCount,
+        int bitmapPosition,
+        PackedIntegers values,
+        @Nullable PackedIntegers lowWords) {
+    static Block read(ByteReader input, PhysicalType type, int rowCount) {
+        int nullCount = input.readCount();
+        int valueCount = rowCount - nullCount;
+        int bitmapPosition =
+                input.skipBytes(nullCount > 0 && valueCount > 0 ? BitPacking.getSizeBytes(rowCount, 1) : 0);
+        PackedIntegers values = PackedIntegers.read(input, valueCount);
+        return new Block(
+                rowCount,
+                bitmapPosition,
+                values,
+                type == PhysicalType.INT128 ? PackedIntegers.read(input, valueCount) : null);
+    }
+
+    int getNullCount() {
+        return rowCount - values.count();
+    }
+
+    /// Sets the flags of the NULL rows. The flags from `targetOffset` on must be clear.
+    void decodeNulls(byte[] bytes, ColumnVector target, int targetOffset) {
+        if (values.count() == 0) {
+            Arrays.fill(target.getNullsForWrite(), targetOffset, targetOffset + rowCount, true);
+        } else if (getNullCount() > 0) {
+            boolean[] nulls = target.getNullsForWrite();
+            for (int row = 0; row < rowCount; row++) {
+                nulls[targetOffset + row] = getNullBit(bytes, row) != 0;
+            }
+        }
+    }
+
+    /// Decodes `words`, one of this block's sequences, and moves each value to its row.
+    void decodeWords(byte[] bytes, PackedIntegers words, long[] target, int targetOffset) {
+        int nullCount = getNullCount();
+        words.decodeValues(bytes, target, targetOffset + nullCount);
+        if (nullCount == 0) {
+            return;
+        }
+        // The values are at the end of the range, so none is overwritten before it is moved.
+        int end = targetOffset + rowCount;
+        for (int row = 0, next = targetOffset + nullCount; next < end; row++) {
+            target[targetOffset + row] = target[next];
+            next += 1 - getNullBit(bytes, row);
+        }
+    }
+
+    private int getNullBit(byte[] bytes, int row) {
+        return (bytes[bitmapPosition + (row >>> 3)] >>> (row & 7)) & 1;
+    }
+}

@@ -1,0 +1,82 @@
+package io.cinder.storage.segment;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Maps the hash columns of a row to a bucket. Stored data depends on the mapping, so it never changes.
+///
+/// The hash starts at 0 and absorbs one word per column with the SplitMix64 step: a long's physical value; XXH3 of a
+/// string, or of a wide decimal's low and high words; 0 for NULL. The bucket is `hash * bucketCount / 2^64`.
+public final class BucketFunction {
+    private static final Hasher64 XXH3 = Hashing.xxh3_64();
+
+    private BucketFunction() {}
+
+    /// Returns the bucket of the rows whose hash columns have these values, in the order of the schema's hash columns.
+    public static int computeBucket(TableSchema schema, List<? extends @Nullable Object> hashColumnValues) {
+        List<DataType> types = schema.hashColumnIds().stream()
+                .map(columnId ->
+                        schema.columns().get(schema.getColumnIndex(columnId)).type())
+                .toList();
+        ColumnBatch row = ColumnBatch.create(types, 1);
+        row.addRow(hashColumnValues);
+        long[] buckets = new long[1];
+        computeBuckets(row.getVectors(), 1, schema.bucketCount(), buckets);
+        return (int) buckets[0];
+    }
+
+    static void computeBuckets(List<ColumnVector> hashVectors, int rowCount, int bucketCount, long[] buckets) {
+        Arrays.fill(buckets, 0, rowCount, 0);
+        for (ColumnVector vector : hashVectors) {
+            absorbColumn(vector, rowCount, buckets);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            buckets[row] = Math.unsignedMultiplyHigh(buckets[row], bucketCount);
+        }
+    }
+
+    private static void absorbColumn(ColumnVector vector, int rowCount, long[] hashes) {
+        if (vector instanceof LongVector longs && !longs.mayHaveNulls()) {
+            long[] values = longs.getValues();
+            for (int row = 0; row < rowCount; row++) {
+                hashes[row] = absorbWord(hashes[row], values[row]);
+            }
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            hashes[row] = absorbWord(hashes[row], vector.isNull(row) ? 0 : getWord(vector, row));
+        }
+    }
+
+    private static long getWord(ColumnVector vector, int row) {
+        return switch (vector) {
+            case LongVector longs -> longs.getValues()[row];
+            case Int128Vector decimals ->
+                XXH3.hashLongLongToLong(decimals.getLowWords()[row], decimals.getHighWords()[row]);
+            case StringVector strings -> {
+                StringDictionary dictionary = strings.getDictionary();
+                int code = strings.getCodes()[row];
+                yield XXH3.hashBytesToLong(
+                        dictionary.getBytes(), dictionary.getOffsets()[code], dictionary.getLength(code));
+            }
+        };
+    }
+
+    private static long absorbWord(long hash, long word) {
+        long mixed = hash + word + 0x9E3779B97F4A7C15L;
+        mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+        return mixed ^ (mixed >>> 31);
+    }
+}

@@ -1,0 +1,160 @@
+package io.cinder.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.DataType;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/// One column of a row group, verified but still encoded. Immutable and thread-safe.
+public final class ColumnChunk {
+    private static final byte[] NO_BYTES = new byte[0];
+
+    private final byte[] bytes;
+    private final int sizeBytes;
+    private final int rowCount;
+    private final Block[] blocks;
+    private final int dictionaryPosition;
+
+    /// Decoded on first use. Threads that race decode equal copies.
+    private volatile @Nullable StringDictionary dictionary;
+
+    private ColumnChunk(byte[] bytes, int sizeBytes, int rowCount, Block[] blocks, int dictionaryPosition) {
+        this.bytes = bytes;
+        this.sizeBytes = sizeBytes;
+        this.rowCount = rowCount;
+        this.blocks = blocks;
+        this.dictionaryPosition = dictionaryPosition;
+    }
+
+    static ColumnChunk parse(ByteReader input, DataType type, int rowCount, int sizeBytes) {
+        Block[] blocks = createBlocks(rowCount, blockSize -> Block.read(input, type.getPhysicalType(), blockSize));
+        return new ColumnChunk(input.getBytes(), sizeBytes, rowCount, blocks, input.getPosition());
+    }
+
+    static ColumnChunk ofConstant(DataType type, int rowCount, @Nullable Object value) {
+        ColumnVector vector = ColumnVector.create(type, 1);
+        vector.setObject(0, value);
+        long word = switch (vector) {
+            case LongVector longs -> longs.getValues()[0];
+            case Int128Vector decimals -> decimals.getHighWords()[0];
+            case StringVector strings -> strings.getCodes()[0];
+        };
+        Block[] blocks = createBlocks(rowCount, blockSize -> {
+            int valueCount = value == null ? 0 : blockSize;
+            PackedIntegers lowWords = vector instanceof Int128Vector decimals
+                    ? PackedIntegers.ofConstant(valueCount, decimals.getLowWords()[0])
+                    : null;
+            return new Block(blockSize, 0, PackedIntegers.ofConstant(valueCount, word), lowWords);
+        });
+        ColumnChunk chunk = new ColumnChunk(NO_BYTES, 0, rowCount, blocks, 0);
+        if (vector instanceof StringVector strings) {
+            chunk.dictionary = strings.getDictionary();
+        }
+        return chunk;
+    }
+
+    private static Block[] createBlocks(int rowCount, IntFunction<Block> createBlockOfSize) {
+        Block[] blocks = new Block[Math.ceilDiv(rowCount, Segment.BLOCK_ROW_COUNT)];
+        for (int index = 0; index < blocks.length; index++) {
+            blocks[index] = createBlockOfSize.apply(Segment.getBlockSize(index * Segment.BLOCK_ROW_COUNT, rowCount));
+        }
+        return blocks;
+    }
+
+    /// Returns the encoded size, which excludes a decoded dictionary.
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public int getBlockCount() {
+        return blocks.length;
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public int getRowCount(int blockIndex) {
+        return blocks[blockIndex].rowCount();
+    }
+
+    public int getNullCount(int blockIndex) {
+        return blocks[blockIndex].getNullCount();
+    }
+
+    /// Returns the lowest long, code or high word of a block, ignoring NULL rows; 0 if all rows are NULL.
+    public long getMin(int blockIndex) {
+        return blocks[blockIndex].values().min();
+    }
+
+    public long getMax(int blockIndex) {
+        return blocks[blockIndex].values().max();
+    }
+
+    /// Returns the strings of a string chunk, distinct and ascending, for reading only.
+    public StringDictionary getDictionary() {
+        StringDictionary decoded = dictionary;
+        if (decoded == null) {
+            decoded = new StringDictionary();
+            DictionaryCodec.readEntries(new ByteReader(bytes, dictionaryPosition), decoded, allocateScratch());
+            dictionary = decoded;
+        }
+        return decoded;
+    }
+
+    /// Replaces the contents of `target` with the rows of consecutive blocks. Strings share this chunk's dictionary.
+    public void decodeBlocks(int firstBlock, int blockCount, ColumnVector target) {
+        int firstRow = firstBlock * Segment.BLOCK_ROW_COUNT;
+        target.clear();
+        target.ensureCapacity(Math.min(blockCount * Segment.BLOCK_ROW_COUNT, rowCount - firstRow));
+        if (target instanceof StringVector strings) {
+            strings.shareDictionary(getDictionary());
+        }
+        long[] scratch = target instanceof StringVector ? allocateScratch() : new long[0];
+        for (int index = 0; index < blockCount; index++) {
+            decodeBlock(firstBlock + index, target, index * Segment.BLOCK_ROW_COUNT, 0, scratch);
+        }
+    }
+
+    /// Appends all strings of this chunk to `target` without keeping a decoded copy.
+    void appendDictionary(StringDictionary target, long[] scratch) {
+        StringDictionary decoded = dictionary;
+        if (decoded == null) {
+            DictionaryCodec.readEntries(new ByteReader(bytes, dictionaryPosition), target, scratch);
+            return;
+        }
+        for (int code = 0; code < decoded.getEntryCount(); code++) {
+            target.addEntry(decoded.getBytes(), decoded.getOffsets()[code], decoded.getLength(code));
+        }
+    }
+
+    /// Decodes a block to `targetOffset`, where `target` has room and no NULL flags. Codes are raised by `codeOffset`.
+    void decodeBlock(int blockIndex, ColumnVector target, int targetOffset, int codeOffset, long[] scratch) {
+        Block block = blocks[blockIndex];
+        block.decodeNulls(bytes, target, targetOffset);
+        switch (target) {
+            case LongVector longs -> block.decodeWords(bytes, block.values(), longs.getValues(), targetOffset);
+            case Int128Vector decimals -> {
+                block.decodeWords(bytes, block.values(), decimals.getHighWords(), targetOffset);
+                block.decodeWords(bytes, requireNonNull(block.lowWords()), decimals.getLowWords(), targetOffset);
+            }
+            case StringVector strings -> {
+                block.decodeWords(bytes, block.values(), scratch, 0);
+                int[] codes = strings.getCodes();
+                for (int row = 0; row < block.rowCount(); row++) {
+                    codes[targetOffset + row] = codeOffset + (int) scratch[row];
+                }
+            }
+        }
+    }
+
+    private long[] allocateScratch() {
+        return new long[Segment.getBlockSize(0, rowCount)];
+    }
+}

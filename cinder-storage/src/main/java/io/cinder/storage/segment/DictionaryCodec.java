@@ -1,0 +1,205 @@
+package io.cinder.storage.segment;
+
+import io.cinder.core.batch.StringDictionary;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Factory;
+
+/// Encodes the distinct, ascending strings of one chunk. An instance holds scratch memory and is not thread-safe.
+///
+///     Dictionary := entryCount:varint (prefixLength:varint prefix encoding:byte (Words | Suffixes))?
+///     Words      := suffixLength:byte fixedBits:varint varyingBits:varint PackedIntegers*
+///     Suffixes   := totalLength:varint storedLength:varint byte{storedLength} lengths:PackedIntegers*
+///
+/// The prefix is common to all entries. `Words` serves fixed-width codes such as SKUs: each suffix is a big-endian
+/// word, of which only the varying bits are stored. `Suffixes` are one LZ4 block if `storedLength < totalLength`.
+final class DictionaryCodec {
+    private static final int WORDS = 0;
+    private static final int SUFFIXES = 1;
+
+    /// LZ4 saves too little on fewer bytes, or on shorter distinct strings, to pay for its call.
+    private static final int MIN_COMPRESSED_BYTES = 2048;
+    private static final int MIN_COMPRESSED_AVERAGE_LENGTH = 12;
+
+    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+    private final long[] block = PackedIntegers.allocateBlock();
+    private final ByteWriter suffixes = new ByteWriter();
+    private final ByteWriter compressed = new ByteWriter();
+    private long[] words = new long[0];
+
+    /// Writes the entries of `dictionary` with the first `count` of `codes`.
+    void writeEntries(StringDictionary dictionary, int[] codes, int count, ByteWriter output) {
+        output.writeVarint(count);
+        if (count == 0) {
+            return;
+        }
+        int prefixLength = getCommonPrefixLength(dictionary, codes[0], codes[count - 1]);
+        output.writeVarint(prefixLength);
+        output.writeBytes(dictionary.getBytes(), dictionary.getOffsets()[codes[0]], prefixLength);
+        if (dictionary.getLength(codes[0]) - prefixLength <= Long.BYTES && haveEqualLengths(dictionary, codes, count)) {
+            output.writeByte(WORDS);
+            writeWords(dictionary, codes, count, prefixLength, output);
+        } else {
+            output.writeByte(SUFFIXES);
+            writeSuffixes(dictionary, codes, count, prefixLength, output);
+        }
+    }
+
+    /// Appends the encoded entries to `target`.
+    static void readEntries(ByteReader input, StringDictionary target, long[] block) {
+        int count = input.readCount();
+        if (count == 0) {
+            return;
+        }
+        int prefixLength = input.readCount();
+        Prefix prefix = new Prefix(input.skipBytes(prefixLength), prefixLength);
+        if (input.readByte() == WORDS) {
+            readWords(input, count, prefix, target, block);
+        } else {
+            readSuffixes(input, count, prefix, target, block);
+        }
+        target.setEntryCount(target.getEntryCount() + count);
+    }
+
+    private static int getCommonPrefixLength(StringDictionary dictionary, int firstCode, int lastCode) {
+        byte[] bytes = dictionary.getBytes();
+        int[] offsets = dictionary.getOffsets();
+        int mismatch = Arrays.mismatch(
+                bytes, offsets[firstCode], offsets[firstCode + 1], bytes, offsets[lastCode], offsets[lastCode + 1]);
+        return mismatch < 0 ? dictionary.getLength(firstCode) : mismatch;
+    }
+
+    private static boolean haveEqualLengths(StringDictionary dictionary, int[] codes, int count) {
+        int length = dictionary.getLength(codes[0]);
+        for (int index = 1; index < count; index++) {
+            if (dictionary.getLength(codes[index]) != length) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void writeWords(StringDictionary dictionary, int[] codes, int count, int prefixLength, ByteWriter output) {
+        byte[] bytes = dictionary.getBytes();
+        int[] offsets = dictionary.getOffsets();
+        int suffixLength = dictionary.getLength(codes[0]) - prefixLength;
+        words = ScratchArrays.ensureLength(words, count);
+        long varyingBits = 0;
+        for (int index = 0; index < count; index++) {
+            words[index] = Words.getSortableWord(bytes, offsets[codes[index]] + prefixLength, suffixLength);
+            varyingBits |= words[index] ^ words[0];
+        }
+        output.writeByte(suffixLength);
+        output.writeVarint(words[0] & ~varyingBits);
+        output.writeVarint(varyingBits);
+        for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
+            int blockSize = Segment.getBlockSize(start, count);
+            for (int index = 0; index < blockSize; index++) {
+                block[index] = Long.compress(words[start + index], varyingBits);
+            }
+            PackedIntegers.write(block, blockSize, output);
+        }
+    }
+
+    private static void readWords(ByteReader input, int count, Prefix prefix, StringDictionary target, long[] block) {
+        int entryLength = prefix.length() + input.readByte();
+        long fixedBits = input.readVarint();
+        long varyingBits = input.readVarint();
+        int code = target.getEntryCount();
+        int position = target.getSizeBytes();
+        target.ensureCapacity(code + count, position + count * entryLength);
+        byte[] bytes = target.getBytes();
+        int[] offsets = target.getOffsets();
+        for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
+            int blockSize = Segment.getBlockSize(start, count);
+            PackedIntegers.read(input, blockSize).decodeValues(input.getBytes(), block, 0);
+            for (int index = 0; index < blockSize; index++) {
+                long word = fixedBits | Long.expand(block[index], varyingBits);
+                Words.copyPadded(input.getBytes(), prefix.position(), bytes, position, prefix.length());
+                Words.setLong(bytes, position + prefix.length(), Long.reverseBytes(word));
+                position += entryLength;
+                offsets[++code] = position;
+            }
+        }
+    }
+
+    private void writeSuffixes(
+            StringDictionary dictionary, int[] codes, int count, int prefixLength, ByteWriter output) {
+        int totalLength = 0;
+        for (int index = 0; index < count; index++) {
+            totalLength += dictionary.getLength(codes[index]) - prefixLength;
+        }
+        byte[] bytes = suffixes.reserveBytes(totalLength);
+        int position = 0;
+        for (int index = 0; index < count; index++) {
+            int length = dictionary.getLength(codes[index]) - prefixLength;
+            Words.copyPadded(
+                    dictionary.getBytes(),
+                    dictionary.getOffsets()[codes[index]] + prefixLength,
+                    bytes,
+                    position,
+                    length);
+            position += length;
+        }
+        writeSuffixBytes(bytes, totalLength, count, output);
+        for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
+            int blockSize = Segment.getBlockSize(start, count);
+            for (int index = 0; index < blockSize; index++) {
+                block[index] = dictionary.getLength(codes[start + index]) - (long) prefixLength;
+            }
+            PackedIntegers.write(block, blockSize, output);
+        }
+    }
+
+    private void writeSuffixBytes(byte[] bytes, int totalLength, int count, ByteWriter output) {
+        byte[] stored = bytes;
+        int storedLength = totalLength;
+        if (totalLength >= MIN_COMPRESSED_BYTES && totalLength / count >= MIN_COMPRESSED_AVERAGE_LENGTH) {
+            byte[] candidate = compressed.reserveBytes(LZ4.fastCompressor().maxCompressedLength(totalLength));
+            int candidateLength = LZ4.fastCompressor().compress(bytes, 0, totalLength, candidate, 0);
+            if (candidateLength < totalLength) {
+                stored = candidate;
+                storedLength = candidateLength;
+            }
+        }
+        output.writeVarint(totalLength);
+        output.writeVarint(storedLength);
+        output.writeBytes(stored, 0, storedLength);
+    }
+
+    private static void readSuffixes(
+            ByteReader input, int count, Prefix prefix, StringDictionary target, long[] block) {
+        int totalLength = input.readCount();
+        ByteReader suffixBytes = readSuffixBytes(input, totalLength);
+        int code = target.getEntryCount();
+        int position = target.getSizeBytes();
+        target.ensureCapacity(code + count, position + count * prefix.length() + totalLength);
+        byte[] bytes = target.getBytes();
+        int[] offsets = target.getOffsets();
+        for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
+            int blockSize = Segment.getBlockSize(start, count);
+            PackedIntegers.read(input, blockSize).decodeValues(input.getBytes(), block, 0);
+            for (int index = 0; index < blockSize; index++) {
+                int length = (int) block[index];
+                Words.copyPadded(input.getBytes(), prefix.position(), bytes, position, prefix.length());
+                position += prefix.length();
+                Words.copyPadded(suffixBytes.getBytes(), suffixBytes.skipBytes(length), bytes, position, length);
+                position += length;
+                offsets[++code] = position;
+            }
+        }
+    }
+
+    private static ByteReader readSuffixBytes(ByteReader input, int totalLength) {
+        int storedLength = input.readCount();
+        int storedPosition = input.skipBytes(storedLength);
+        if (storedLength == totalLength) {
+            return new ByteReader(input.getBytes(), storedPosition);
+        }
+        byte[] bytes = new byte[totalLength + StringDictionary.PADDING_BYTES];
+        LZ4.safeDecompressor().decompress(input.getBytes(), storedPosition, storedLength, bytes, 0);
+        return new ByteReader(bytes, 0);
+    }
+
+    private record Prefix(int position, int length) {}
+}

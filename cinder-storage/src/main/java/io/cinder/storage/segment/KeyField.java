@@ -1,0 +1,48 @@
+package io.cinder.storage.segment;
+
+/// A part of a sort key, as an unsigned integer of few bits.
+sealed interface KeyField {
+    int bitWidth();
+
+    /// Shifts each of `keys[from..to)` left by the width and adds the field of row `rows[index]`.
+    void appendTo(long[] keys, int[] rows, int from, int to);
+
+    /// Sorts NULL first.
+    record NullFlag(boolean[] nulls) implements KeyField {
+        @Override
+        public int bitWidth() {
+            return 1;
+        }
+
+        @Override
+        public void appendTo(long[] keys, int[] rows, int from, int to) {
+            for (int index = from; index < to; index++) {
+                keys[index] = (keys[index] << 1) | (nulls[rows[index]] ? 0 : 1);
+            }
+        }
+    }
+
+    /// A value's distance from the column's minimum. A width of 64 is valid only as the first field of a word.
+    record Offset(long[] values, long min, int bitWidth) implements KeyField {
+        static Offset ofSigned(long[] values, int count) {
+            long min = Long.MAX_VALUE;
+            long max = Long.MIN_VALUE;
+            for (int row = 0; row < count; row++) {
+                min = Math.min(min, values[row]);
+                max = Math.max(max, values[row]);
+            }
+            return new Offset(values, min, Long.SIZE - Long.numberOfLeadingZeros(max - min));
+        }
+
+        static Offset ofUnsigned(long[] values) {
+            return new Offset(values, 0, Long.SIZE);
+        }
+
+        @Override
+        public void appendTo(long[] keys, int[] rows, int from, int to) {
+            for (int index = from; index < to; index++) {
+                keys[index] = (keys[index] << bitWidth) | (values[rows[index]] - min);
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.cinder.storage.segment;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/// Up to one block of integers, encoded relative to their minimum.
+///
+///     PackedIntegers := (min:svarint range:varint (flags:byte bitWidth:byte bits)?)?
+///
+/// Nothing is stored for no values, and no bits for equal ones. With [#DELTA], each stored number is the difference
+/// from the preceding value. With [#MILLIONS], it is in units of 1,000,000, which suits timestamps in whole seconds.
+///
+/// @param bitsPosition where the bits start in the array that [#read] was given
+record PackedIntegers(int count, long min, long max, int flags, int bitWidth, int bitsPosition) {
+    private static final int DELTA = 1;
+    private static final int MILLIONS = 2;
+
+    private static final long MILLION = 1_000_000;
+    /// 1,000,000 is 2^6 * 15,625, and this is the inverse of 15,625 modulo 2^64.
+    private static final long ODD_FACTOR_INVERSE =
+            BigInteger.valueOf(15_625).modInverse(BigInteger.TWO.pow(Long.SIZE)).longValue();
+
+    /// Returns an array that [#write] can take with a full block in it.
+    static long[] allocateBlock() {
+        return new long[Segment.BLOCK_ROW_COUNT + 3];
+    }
+
+    static PackedIntegers ofConstant(int count, long value) {
+        return new PackedIntegers(count, value, value, 0, 0, 0);
+    }
+
+    /// Encodes the first `count` of `values`, and overwrites the array.
+    static void write(long[] values, int count, ByteWriter output) {
+        if (count == 0) {
+            return;
+        }
+        long min = values[0];
+        long max = min;
+        for (int index = 1; index < count; index++) {
+            long value = values[index];
+            if (value < min) {
+                min = value;
+            }
+            if (value > max) {
+                max = value;
+            }
+        }
+        output.writeSignedVarint(min);
+        output.writeVarint(max - min);
+        if (min != max) {
+            writeBits(values, count, min, max - min, output);
+        }
+    }
+
+    static PackedIntegers read(ByteReader input, int count) {
+        if (count == 0) {
+            return ofConstant(0, 0);
+        }
+        long min = input.readSignedVarint();
+        long max = min + input.readVarint();
+        if (min == max) {
+            return ofConstant(count, min);
+        }
+        int flags = input.readByte();
+        int bitWidth = input.readByte();
+        return new PackedIntegers(
+                count, min, max, flags, bitWidth, input.skipBytes(BitPacking.getSizeBytes(count, bitWidth)));
+    }
+
+    void decodeValues(byte[] bytes, long[] target, int targetOffset) {
+        int targetEnd = targetOffset + count;
+        if (bitWidth == 0) {
+            Arrays.fill(target, targetOffset, targetEnd, min);
+            return;
+        }
+        BitPacking.unpackValues(bytes, bitsPosition, count, flags == 0 ? min : 0, bitWidth, target, targetOffset);
+        long unit = (flags & MILLIONS) == 0 ? 1 : MILLION;
+        if ((flags & DELTA) != 0) {
+            long value = min;
+            for (int index = targetOffset; index < targetEnd; index++) {
+                value += target[index] * unit;
+                target[index] = value;
+            }
+        } else if (flags != 0) {
+            for (int index = targetOffset; index < targetEnd; index++) {
+                target[index] = min + target[index] * unit;
+            }
+        }
+    }
+
+    private static void writeBits(long[] values, int count, long min, long range, ByteWriter output) {
+        int flags = 0;
+        long base = min;
+        long maxStored = range;
+        if (range > 0 && range % MILLION == 0 && areMillions(values, count, min)) {
+            for (int index = 0; index < count; index++) {
+                values[index] = divideByMillion(values[index] - min);
+            }
+            flags |= MILLIONS;
+            base = 0;
+            maxStored = range / MILLION;
+        }
+        if (areAscending(values, count)) {
+            maxStored = replaceWithDeltas(values, count);
+            flags |= DELTA;
+            base = 0;
+        }
+        int bitWidth = BitPacking.getBitWidth(maxStored);
+        output.writeByte(flags);
+        output.writeByte(bitWidth);
+        BitPacking.packValues(values, count, base, bitWidth, output);
+    }
+
+    /// Returns the quotient for a multiple of 1,000,000, and a number above 2^64 / 1,000,000 for any other value.
+    private static long divideByMillion(long unsignedValue) {
+        return Long.rotateRight(unsignedValue * ODD_FACTOR_INVERSE, 6);
+    }
+
+    private static boolean areMillions(long[] values, int count, long base) {
+        long quotientBits = 0;
+        for (int index = 0; index < count; index++) {
+            quotientBits |= divideByMillion(values[index] - base);
+        }
+        // 2^44 is just below 2^64 / 1,000,000.
+        return quotientBits >>> 44 == 0;
+    }
+
+    private static boolean areAscending(long[] values, int count) {
+        for (int index = 1; index < count; index++) {
+            if (values[index] < values[index - 1]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /// Returns the bitwise OR of the deltas.
+    private static long replaceWithDeltas(long[] values, int count) {
+        long deltaBits = 0;
+        long previous = values[0];
+        for (int index = 0; index < count; index++) {
+            long delta = values[index] - previous;
+            previous = values[index];
+            values[index] = delta;
+            deltaBits |= delta;
+        }
+        return deltaBits;
+    }
+}

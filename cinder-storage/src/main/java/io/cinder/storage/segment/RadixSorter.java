@@ -1,0 +1,127 @@
+package io.cinder.storage.segment;
+
+import java.util.Arrays;
+
+/// Sorts pairs of an unsigned 64-bit key and an item, stably. Holds scratch memory; not thread-safe.
+///
+/// The leading bits that vary among the keys are packed with the pair's position into one word, so that a pass moves
+/// one array. Runs that tie on those bits are then sorted by the remaining ones.
+final class RadixSorter {
+    private static final int MAX_DIGIT_BITS = 11;
+    private static final int MAX_PASS_COUNT = 4;
+    private static final int INSERTION_SORT_LIMIT = 48;
+
+    private final int[] digitOffsets = new int[1 << MAX_DIGIT_BITS];
+    private long[] packed = new long[0];
+    private long[] spare = new long[0];
+    private int[] spareItems = new int[0];
+
+    void sortPairs(long[] keys, int[] items, int from, int to) {
+        int count = to - from;
+        if (count <= INSERTION_SORT_LIMIT) {
+            sortByInsertion(keys, items, from, to);
+            return;
+        }
+        long varyingBits = 0;
+        for (int index = from; index < to; index++) {
+            varyingBits |= keys[index] ^ keys[from];
+        }
+        if (varyingBits == 0) {
+            return;
+        }
+        int positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(count - 1);
+        int maxDigitBits = Math.min(MAX_DIGIT_BITS, positionBits);
+        int keyBits =
+                Math.min(Long.bitCount(varyingBits), Math.min(MAX_PASS_COUNT * maxDigitBits, Long.SIZE - positionBits));
+        long sortedBits = Long.expand(-1L << (Long.bitCount(varyingBits) - keyBits), varyingBits);
+
+        packKeys(keys, from, count, sortedBits, positionBits);
+        int passCount = Math.ceilDiv(keyBits, maxDigitBits);
+        int digitBits = Math.ceilDiv(keyBits, passCount);
+        for (int pass = 0; pass < passCount; pass++) {
+            sortByDigit(count, positionBits + pass * digitBits, digitBits);
+        }
+        permutePairs(keys, items, from, count, positionBits);
+        if (sortedBits != varyingBits) {
+            sortTies(keys, items, from, to, sortedBits);
+        }
+    }
+
+    /// Returns the end of the run of keys that equal `keys[start]` in the bits of `mask`.
+    static int findRunEnd(long[] keys, int start, int to, long mask) {
+        int end = start + 1;
+        while (end < to && ((keys[end] ^ keys[start]) & mask) == 0) {
+            end++;
+        }
+        return end;
+    }
+
+    private void packKeys(long[] keys, int from, int count, long sortedBits, int positionBits) {
+        packed = ScratchArrays.ensureLength(packed, count);
+        spare = ScratchArrays.ensureLength(spare, count);
+        long[] target = packed;
+        for (int index = 0; index < count; index++) {
+            target[index] = (Long.compress(keys[from + index], sortedBits) << positionBits) | index;
+        }
+    }
+
+    private void sortByDigit(int count, int shift, int digitBits) {
+        long[] source = packed;
+        long[] target = spare;
+        int[] offsets = digitOffsets;
+        int mask = (1 << digitBits) - 1;
+        Arrays.fill(offsets, 0, mask + 1, 0);
+        for (int index = 0; index < count; index++) {
+            offsets[(int) (source[index] >>> shift) & mask]++;
+        }
+        int offset = 0;
+        for (int digit = 0; digit <= mask; digit++) {
+            int digitCount = offsets[digit];
+            offsets[digit] = offset;
+            offset += digitCount;
+        }
+        for (int index = 0; index < count; index++) {
+            long word = source[index];
+            target[offsets[(int) (word >>> shift) & mask]++] = word;
+        }
+        packed = target;
+        spare = source;
+    }
+
+    private void permutePairs(long[] keys, int[] items, int from, int count, int positionBits) {
+        spareItems = ScratchArrays.ensureLength(spareItems, count);
+        System.arraycopy(keys, from, spare, 0, count);
+        System.arraycopy(items, from, spareItems, 0, count);
+        int positionMask = (1 << positionBits) - 1;
+        for (int index = 0; index < count; index++) {
+            int position = (int) packed[index] & positionMask;
+            keys[from + index] = spare[position];
+            items[from + index] = spareItems[position];
+        }
+    }
+
+    private void sortTies(long[] keys, int[] items, int from, int to, long sortedBits) {
+        int start = from;
+        while (start < to) {
+            int end = findRunEnd(keys, start, to, sortedBits);
+            if (end - start > 1) {
+                sortPairs(keys, items, start, end);
+            }
+            start = end;
+        }
+    }
+
+    private static void sortByInsertion(long[] keys, int[] items, int from, int to) {
+        for (int next = from + 1; next < to; next++) {
+            long key = keys[next];
+            int item = items[next];
+            int index = next;
+            for (; index > from && Long.compareUnsigned(keys[index - 1], key) > 0; index--) {
+                keys[index] = keys[index - 1];
+                items[index] = items[index - 1];
+            }
+            keys[index] = key;
+            items[index] = item;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.cinder.storage.segment;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/// Computes the order of a batch's rows without moving them. Holds scratch memory; not thread-safe.
+///
+/// The key columns are packed into as few 64-bit words as their value ranges allow, usually one. A further word is
+/// computed only for rows that tie on the preceding ones.
+final class RowSorter {
+    private final RadixSorter radixSorter = new RadixSorter();
+    private final DictionarySorter dictionarySorter = new DictionarySorter(radixSorter);
+    private final List<StringRanks> stringRanks = new ArrayList<>();
+    private long[] keys = new long[0];
+    private int[] rowOrder = new int[0];
+
+    /// Sorts by `leadingFields`, then by the sort key of `schema`, whose columns are the first ones of `batch`.
+    SortedBatch sortRows(TableSchema schema, ColumnBatch batch, List<KeyField> leadingFields) {
+        int rowCount = batch.getRowCount();
+        rankStrings(batch);
+        List<KeyField> fields = new ArrayList<>(leadingFields);
+        for (int columnId : schema.sortColumnIds()) {
+            addKeyFields(batch, schema.getColumnIndex(columnId), fields);
+        }
+        keys = ScratchArrays.ensureLength(keys, rowCount);
+        rowOrder = ScratchArrays.ensureLength(rowOrder, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            rowOrder[row] = row;
+        }
+        fields.removeIf(field -> field.bitWidth() == 0);
+        sortRange(fields, 0, 0, rowCount);
+        return new SortedBatch(batch, rowOrder, stringRanks);
+    }
+
+    private void rankStrings(ColumnBatch batch) {
+        for (int columnIndex = 0; columnIndex < batch.getVectors().size(); columnIndex++) {
+            if (columnIndex == stringRanks.size()) {
+                stringRanks.add(new StringRanks());
+            }
+            if (batch.getVector(columnIndex) instanceof StringVector strings) {
+                stringRanks.get(columnIndex).rankRows(strings, batch.getRowCount(), dictionarySorter);
+            }
+        }
+    }
+
+    private void addKeyFields(ColumnBatch batch, int columnIndex, List<KeyField> fields) {
+        ColumnVector vector = batch.getVector(columnIndex);
+        int rowCount = batch.getRowCount();
+        if (vector.mayHaveNulls()) {
+            fields.add(new KeyField.NullFlag(vector.getNulls()));
+        }
+        long[] leadingWords = switch (vector) {
+            case LongVector longs -> longs.getValues();
+            case Int128Vector decimals -> decimals.getHighWords();
+            case StringVector _ -> stringRanks.get(columnIndex).getRanksByRow();
+        };
+        zeroNullRows(vector, leadingWords, rowCount);
+        fields.add(KeyField.Offset.ofSigned(leadingWords, rowCount));
+        if (vector instanceof Int128Vector decimals) {
+            zeroNullRows(vector, decimals.getLowWords(), rowCount);
+            fields.add(KeyField.Offset.ofUnsigned(decimals.getLowWords()));
+        }
+    }
+
+    /// NULL rows must tie, so that later key columns order them.
+    private static void zeroNullRows(ColumnVector vector, long[] values, int rowCount) {
+        if (vector.mayHaveNulls()) {
+            boolean[] nulls = vector.getNulls();
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = nulls[row] ? 0 : values[row];
+            }
+        }
+    }
+
+    private void sortRange(List<KeyField> fields, int firstField, int from, int to) {
+        Arrays.fill(keys, from, to, 0);
+        int nextField = firstField;
+        int freeBits = Long.SIZE;
+        while (nextField < fields.size() && fields.get(nextField).bitWidth() <= freeBits) {
+            KeyField field = fields.get(nextField++);
+            field.appendTo(keys, rowOrder, from, to);
+            freeBits -= field.bitWidth();
+        }
+        radixSorter.sortPairs(keys, rowOrder, from, to);
+        int start = from;
+        while (nextField < fields.size() && start < to) {
+            int end = RadixSorter.findRunEnd(keys, start, to, -1L);
+            if (end - start > 1) {
+                sortRange(fields, nextField, start, end);
+            }
+            start = end;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.cinder.storage.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Values;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// An open segment: rows in sort key order, column by column. Immutable and thread-safe.
+///
+/// It holds only the footer. Methods named `read` go to the source, may block, and throw `CORRUPT_DATA` for a checksum
+/// mismatch. A *load segment* gets one version for all its rows from [#bindVersion]; a *merged segment* stores a
+/// version per row.
+public final class Segment {
+    public static final int BLOCK_ROW_COUNT = 1024;
+
+    /// The version of each row, in merged and in bound segments.
+    public static final Column VERSION_COLUMN = new Column(-1, "_version", DataType.BIGINT, false);
+
+    private final SegmentSource source;
+    private final SegmentFooter footer;
+    private final @Nullable SegmentVersion binding;
+
+    private Segment(SegmentSource source, SegmentFooter footer, @Nullable SegmentVersion binding) {
+        this.source = source;
+        this.footer = footer;
+        this.binding = binding;
+    }
+
+    /// Reads and verifies the footer.
+    public static Segment open(SegmentSource source) {
+        return new Segment(source, SegmentFooter.read(source), null);
+    }
+
+    /// Returns the size of the block that begins at `start`, in a sequence that ends at `end`.
+    static int getBlockSize(int start, int end) {
+        return Math.min(BLOCK_ROW_COUNT, end - start);
+    }
+
+    public Segment bindVersion(long version, TransactionId transactionId) {
+        checkState(footer.versionTableLength() == 0, "Cannot bind version=%s to a merged segment", version);
+        return new Segment(source, footer, new SegmentVersion(version, transactionId, getRowCount()));
+    }
+
+    public long getSizeBytes() {
+        return source.getSizeBytes();
+    }
+
+    public long getRowCount() {
+        long total = 0;
+        for (int rowCount : footer.rowCounts()) {
+            total += rowCount;
+        }
+        return total;
+    }
+
+    public int getRowCount(int rowGroupIndex) {
+        return footer.rowCounts()[rowGroupIndex];
+    }
+
+    public int getRowGroupCount() {
+        return footer.rowCounts().length;
+    }
+
+    /// Returns 0 for a load segment that is not bound.
+    public long getMinVersion() {
+        return binding == null ? footer.minVersion() : binding.version();
+    }
+
+    public long getMaxVersion() {
+        return binding == null ? footer.maxVersion() : binding.version();
+    }
+
+    /// Returns the versions in ascending order.
+    public List<SegmentVersion> readVersions() {
+        int length = footer.versionTableLength();
+        if (length == 0) {
+            return binding == null ? List.of() : List.of(binding);
+        }
+        ByteBuffer bytes = source.readRange(footer.getVersionTableOffset(), length);
+        return VersionTable.read(ByteReader.openSection(bytes, 0, length, "version table"));
+    }
+
+    /// Reads one column of a row group. A column that was added after the segment was written has its default value.
+    public ColumnChunk readChunk(int rowGroupIndex, Column column) {
+        int columnIndex = footer.findColumnIndex(column.id());
+        if (columnIndex < 0) {
+            return createAbsentChunk(rowGroupIndex, column);
+        }
+        return parseChunk(readChunkBytes(rowGroupIndex, columnIndex, columnIndex + 1), columnIndex, column);
+    }
+
+    /// Reads a whole row group at once, which is cheaper than [#readChunk] for most of its columns.
+    List<ColumnChunk> readRowGroup(int rowGroupIndex, List<Column> columns) {
+        ChunkBytes bytes = readChunkBytes(rowGroupIndex, 0, footer.columnIds().length);
+        List<ColumnChunk> chunks = new ArrayList<>(columns.size());
+        for (Column column : columns) {
+            int columnIndex = footer.findColumnIndex(column.id());
+            chunks.add(
+                    columnIndex < 0
+                            ? createAbsentChunk(rowGroupIndex, column)
+                            : parseChunk(bytes, columnIndex, column));
+        }
+        return chunks;
+    }
+
+    /// Reads every byte again and verifies it.
+    public void verifyChecksums() {
+        int columnCount = SegmentFooter.read(source).columnIds().length;
+        for (int rowGroupIndex = 0; rowGroupIndex < getRowGroupCount(); rowGroupIndex++) {
+            ChunkBytes bytes = readChunkBytes(rowGroupIndex, 0, columnCount);
+            for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+                openChunk(bytes, columnIndex);
+            }
+        }
+        readVersions();
+    }
+
+    private ChunkBytes readChunkBytes(int rowGroupIndex, int fromColumn, int toColumn) {
+        long offset = footer.getChunkOffset(rowGroupIndex, fromColumn);
+        int length = Math.toIntExact(footer.getChunkOffset(rowGroupIndex, toColumn) - offset);
+        return new ChunkBytes(rowGroupIndex, offset, source.readRange(offset, length + SegmentFormat.TRAILER_BYTES));
+    }
+
+    private ByteReader openChunk(ChunkBytes bytes, int columnIndex) {
+        int offset = (int) (footer.getChunkOffset(bytes.rowGroupIndex(), columnIndex) - bytes.segmentOffset());
+        return ByteReader.openSection(
+                bytes.buffer(), offset, getChunkLength(bytes.rowGroupIndex(), columnIndex), "chunk");
+    }
+
+    private ColumnChunk parseChunk(ChunkBytes bytes, int columnIndex, Column column) {
+        int rowGroupIndex = bytes.rowGroupIndex();
+        return ColumnChunk.parse(
+                openChunk(bytes, columnIndex),
+                column.type(),
+                getRowCount(rowGroupIndex),
+                getChunkLength(rowGroupIndex, columnIndex));
+    }
+
+    private int getChunkLength(int rowGroupIndex, int columnIndex) {
+        return (int) (footer.getChunkOffset(rowGroupIndex, columnIndex + 1)
+                - footer.getChunkOffset(rowGroupIndex, columnIndex));
+    }
+
+    private ColumnChunk createAbsentChunk(int rowGroupIndex, Column column) {
+        int rowCount = getRowCount(rowGroupIndex);
+        if (column.id() == VERSION_COLUMN.id()) {
+            return ColumnChunk.ofConstant(
+                    column.type(),
+                    rowCount,
+                    requireNonNull(binding, "The segment is not bound").version());
+        }
+        String defaultValue = column.defaultValue();
+        return ColumnChunk.ofConstant(
+                column.type(), rowCount, defaultValue == null ? null : Values.parseValue(column.type(), defaultValue));
+    }
+
+    /// Consecutive chunks of one row group, which start at `segmentOffset`.
+    private record ChunkBytes(int rowGroupIndex, long segmentOffset, ByteBuffer buffer) {}
+}

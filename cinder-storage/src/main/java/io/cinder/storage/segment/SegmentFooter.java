@@ -1,0 +1,95 @@
+package io.cinder.storage.segment;
+
+import com.google.common.primitives.Ints;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.nio.ByteBuffer;
+
+/// The decoded footer of a segment; see [SegmentFormat].
+///
+/// @param chunkOffsets the start of each chunk, row group by row group, then the start of the version table
+record SegmentFooter(
+        int[] columnIds,
+        int[] rowCounts,
+        long[] chunkOffsets,
+        int versionTableLength,
+        long minVersion,
+        long maxVersion) {
+    /// One read covers the trailer and the footer of all but large or very wide segments.
+    private static final int TAIL_READ_BYTES = 1024;
+
+    static SegmentFooter read(SegmentSource source) {
+        long sizeBytes = source.getSizeBytes();
+        if (sizeBytes < SegmentFormat.TRAILER_BYTES) {
+            throw new CinderException(ErrorCode.CORRUPT_DATA, "Truncated segment: sizeBytes=" + sizeBytes);
+        }
+        int tailLength = (int) Math.min(sizeBytes, TAIL_READ_BYTES);
+        ByteBuffer tail = source.readRange(sizeBytes - tailLength, tailLength);
+        int footerLength = readFooterLength(tail, sizeBytes);
+        int requiredLength = footerLength + SegmentFormat.TRAILER_BYTES;
+        if (requiredLength > tailLength) {
+            tail = source.readRange(sizeBytes - requiredLength, requiredLength);
+        }
+        return parse(ByteReader.openSection(tail, tail.remaining() - requiredLength, footerLength, "footer"));
+    }
+
+    /// Returns the position of a column among the chunks of a row group, or -1.
+    int findColumnIndex(int columnId) {
+        // Until a column is dropped, IDs are consecutive.
+        int expectedIndex = columnId - columnIds[0];
+        if (expectedIndex >= 0 && expectedIndex < columnIds.length && columnIds[expectedIndex] == columnId) {
+            return expectedIndex;
+        }
+        return Ints.indexOf(columnIds, columnId);
+    }
+
+    /// With `columnIndex` equal to the column count, returns the end of the row group.
+    long getChunkOffset(int rowGroupIndex, int columnIndex) {
+        return chunkOffsets[rowGroupIndex * columnIds.length + columnIndex];
+    }
+
+    long getVersionTableOffset() {
+        return chunkOffsets[chunkOffsets.length - 1];
+    }
+
+    private static int readFooterLength(ByteBuffer tail, long sizeBytes) {
+        ByteReader trailer = ByteReader.openSection(
+                tail, tail.remaining() - SegmentFormat.TRAILER_BYTES, SegmentFormat.TRAILER_BYTES, "trailer");
+        int footerLength = trailer.readInt();
+        int formatVersion = trailer.readInt();
+        int magic = trailer.readInt();
+        if (magic != SegmentFormat.MAGIC
+                || footerLength < SegmentFormat.CHECKSUM_BYTES
+                || footerLength > sizeBytes - SegmentFormat.TRAILER_BYTES) {
+            throw new CinderException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Invalid segment trailer: magic=%08x, footerLength=%d, sizeBytes=%d"
+                            .formatted(magic, footerLength, sizeBytes));
+        }
+        if (formatVersion != SegmentFormat.VERSION) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
+                    "Cannot read segment: formatVersion=%d, supportedVersion=%d"
+                            .formatted(formatVersion, SegmentFormat.VERSION));
+        }
+        return footerLength;
+    }
+
+    private static SegmentFooter parse(ByteReader input) {
+        int[] columnIds = new int[input.readCount()];
+        for (int index = 0; index < columnIds.length; index++) {
+            columnIds[index] = Math.toIntExact(input.readSignedVarint());
+        }
+        int[] rowCounts = new int[input.readCount()];
+        long[] chunkOffsets = new long[rowCounts.length * columnIds.length + 1];
+        int chunkIndex = 0;
+        for (int rowGroupIndex = 0; rowGroupIndex < rowCounts.length; rowGroupIndex++) {
+            rowCounts[rowGroupIndex] = input.readCount();
+            for (int columnIndex = 0; columnIndex < columnIds.length; columnIndex++, chunkIndex++) {
+                chunkOffsets[chunkIndex + 1] = chunkOffsets[chunkIndex] + input.readVarint();
+            }
+        }
+        return new SegmentFooter(
+                columnIds, rowCounts, chunkOffsets, input.readCount(), input.readVarint(), input.readVarint());
+    }
+}

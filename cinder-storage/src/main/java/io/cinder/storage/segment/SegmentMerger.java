@@ -1,0 +1,144 @@
+package io.cinder.storage.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// Merges segments into one that stores each row's version. Holds scratch memory; one thread at a time may use it.
+///
+/// It compares no rows. It buffers blocks, always from the input whose last buffered key is lowest, and radix sorts
+/// the buffer. The rows up to that lowest key are then final, and at most one block per input stays for the next
+/// round. Memory follows the number of inputs and not their size.
+public final class SegmentMerger {
+    private final RowSorter sorter = new RowSorter();
+    private final ByteWriter encoded = new ByteWriter();
+    private final SegmentWriter writer = new SegmentWriter(encoded);
+    private MergeBuffer buffer = new MergeBuffer(List.of());
+
+    /// Writes the selected rows of `inputs` with the columns of `schema`, and returns their versions.
+    public List<SegmentVersion> mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output)
+            throws IOException {
+        List<Column> columns = new ArrayList<>(schema.columns());
+        columns.add(Segment.VERSION_COLUMN);
+        resetBuffer(columns);
+        writer.startSegment();
+
+        Queue<MergeInput> unfinished = new PriorityQueue<>(Comparator.comparing(MergeInput::getLastKey, SortKey.ORDER));
+        for (SegmentSelection selection : inputs) {
+            bufferNextBlock(new MergeInput(schema, columns, selection), unfinished);
+        }
+        long rowCount = 0;
+        do {
+            fillBuffer(unfinished, SegmentWriter.getMaxRowGroupRows(columns.size()));
+            rowCount += writeFinalRows(schema, unfinished.peek());
+            flushOutput(output);
+        } while (!unfinished.isEmpty());
+
+        List<SegmentVersion> versions = collectVersions(inputs);
+        long expectedRowCount =
+                versions.stream().mapToLong(SegmentVersion::rowCount).sum();
+        // The output replaces its inputs, so a miscount here would lose or double rows for good.
+        checkState(
+                rowCount == expectedRowCount,
+                "Merge wrote rowCount=%s, expectedRowCount=%s",
+                rowCount,
+                expectedRowCount);
+        writer.finishSegment(columns, versions);
+        flushOutput(output);
+        return versions;
+    }
+
+    private void resetBuffer(List<Column> columns) {
+        List<DataType> types = columns.stream().map(Column::type).toList();
+        if (!types.equals(buffer.getTypes())) {
+            buffer = new MergeBuffer(types);
+        }
+        buffer.getRows().clear();
+    }
+
+    private void bufferNextBlock(MergeInput input, Queue<MergeInput> unfinished) {
+        if (input.hasMoreBlocks()) {
+            input.appendNextBlock(buffer);
+        }
+        if (input.hasMoreBlocks()) {
+            unfinished.add(input);
+        }
+    }
+
+    /// Adds about one row group. The margin keeps the final rows, whose number varies, within one as well.
+    private void fillBuffer(Queue<MergeInput> unfinished, int maxRowGroupRows) {
+        ColumnBatch rows = buffer.getRows();
+        int rowLimit = rows.getRowCount() + maxRowGroupRows - maxRowGroupRows / 8;
+        long stringBytesLimit = SegmentWriter.getStringBytes(rows) + SegmentWriter.MAX_ROW_GROUP_BYTES;
+        while (!unfinished.isEmpty()
+                && rows.getRowCount() < rowLimit
+                && SegmentWriter.getStringBytes(rows) < stringBytesLimit) {
+            bufferNextBlock(unfinished.remove(), unfinished);
+        }
+    }
+
+    /// Writes the buffered rows that no unread row can precede, and returns their count.
+    private int writeFinalRows(TableSchema schema, @Nullable MergeInput lowestInput) {
+        int rowCount = buffer.getRows().getRowCount();
+        SortedBatch sorted = sorter.sortRows(schema, buffer.getRows(), List.of());
+        int finalCount = lowestInput == null ? rowCount : countRowsThrough(schema, sorted, lowestInput.getLastKey());
+        writer.writeRows(sorted, 0, finalCount);
+        if (lowestInput != null) {
+            buffer.retainRows(sorted.rowOrder(), finalCount, rowCount);
+        }
+        return finalCount;
+    }
+
+    private static int countRowsThrough(TableSchema schema, SortedBatch sorted, SortKey key) {
+        int low = 0;
+        int high = sorted.batch().getRowCount();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (SortKey.ORDER.compare(new SortKey(schema, sorted.batch(), sorted.rowOrder()[middle]), key) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private void flushOutput(SegmentOutput output) throws IOException {
+        output.write(encoded.getContents());
+        encoded.setPosition(0);
+    }
+
+    /// A load with several segments for the tablet contributes one version to several inputs.
+    private static List<SegmentVersion> collectVersions(List<SegmentSelection> inputs) {
+        Map<Long, SegmentVersion> versions = new TreeMap<>();
+        for (SegmentSelection input : inputs) {
+            for (SegmentVersion entry : input.segment().readVersions()) {
+                if (input.versions().contains(entry.version())) {
+                    versions.merge(entry.version(), entry, SegmentMerger::addRowCounts);
+                }
+            }
+        }
+        return List.copyOf(versions.values());
+    }
+
+    private static SegmentVersion addRowCounts(SegmentVersion first, SegmentVersion second) {
+        checkState(
+                first.transactionId().equals(second.transactionId()),
+                "One version has two transactions: %s and %s",
+                first,
+                second);
+        return new SegmentVersion(first.version(), first.transactionId(), first.rowCount() + second.rowCount());
+    }
+}

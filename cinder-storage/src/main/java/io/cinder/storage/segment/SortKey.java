@@ -1,0 +1,52 @@
+package io.cinder.storage.segment;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A copy of one row's sort key, comparable across batches. It allocates, so merges take one per block.
+final class SortKey {
+    private static final Comparator<byte @Nullable []> VALUE_ORDER = Comparator.nullsFirst(Arrays::compareUnsigned);
+
+    static final Comparator<SortKey> ORDER = (left, right) -> {
+        int comparison = 0;
+        for (int index = 0; comparison == 0 && index < left.values.size(); index++) {
+            comparison = VALUE_ORDER.compare(left.values.get(index), right.values.get(index));
+        }
+        return comparison;
+    };
+
+    private final List<byte @Nullable []> values = new ArrayList<>();
+
+    SortKey(TableSchema schema, ColumnBatch batch, int row) {
+        for (int columnId : schema.sortColumnIds()) {
+            ColumnVector vector = batch.getVector(schema.getColumnIndex(columnId));
+            values.add(vector.isNull(row) ? null : encodeValue(vector, row));
+        }
+    }
+
+    private static byte[] encodeValue(ColumnVector vector, int row) {
+        return switch (vector) {
+            case LongVector longs -> Longs.toByteArray(longs.getValues()[row] ^ Long.MIN_VALUE);
+            case Int128Vector decimals ->
+                Bytes.concat(
+                        Longs.toByteArray(decimals.getHighWords()[row] ^ Long.MIN_VALUE),
+                        Longs.toByteArray(decimals.getLowWords()[row]));
+            case StringVector strings -> {
+                int[] offsets = strings.getDictionary().getOffsets();
+                int code = strings.getCodes()[row];
+                yield Arrays.copyOfRange(strings.getDictionary().getBytes(), offsets[code], offsets[code + 1]);
+            }
+        };
+    }
+}

@@ -1,0 +1,10 @@
+package io.cinder.storage.segment;
+
+import io.cinder.core.batch.ColumnBatch;
+import java.util.List;
+
+/// A batch with its sort order. It refers to the scratch memory of a [RowSorter], and is valid until the next sort.
+///
+/// @param rowOrder the batch's row indexes in sorted order
+/// @param stringRanks by column index; meaningful for string columns only
+record SortedBatch(ColumnBatch batch, int[] rowOrder, List<StringRanks> stringRanks) {}
