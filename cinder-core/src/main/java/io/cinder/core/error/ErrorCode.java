@@ -30,6 +30,7 @@ public enum ErrorCode {
     SYNTAX_ERROR(ErrorCategory.INVALID_REQUEST),
     INVALID_QUERY(ErrorCategory.INVALID_REQUEST),
     NUMERIC_OVERFLOW(ErrorCategory.INVALID_REQUEST),
+    QUERY_CANCELLED(ErrorCategory.CONFLICT),
 
     // Storage
     REPLICA_NOT_FOUND(ErrorCategory.UNAVAILABLE),

@@ -1,0 +1,21 @@
+package io.cinder.query;
+
+import io.cinder.core.batch.ColumnBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The rows of a running query. One thread at a time.
+public interface QueryResult extends AutoCloseable {
+    List<ResultColumn> getColumns();
+
+    /// Returns the log index of the snapshot, or 0 if the query reads no stored table.
+    long getSnapshotIndex();
+
+    /// Blocks for the next rows, which are read-only and valid until the next call. Returns null after the last row.
+    /// Any call can fail with a `CinderException`.
+    @Nullable
+    ColumnBatch readBatch();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,28 @@
+package io.cinder.query;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/// The settings under which one query runs.
+///
+/// @param database the database of unqualified table names
+/// @param timeZone the zone of `NOW`, `FROM_UNIXTIME` and `UNIX_TIMESTAMP`
+/// @param replicaNumber if not null, each tablet is read from this replica only
+/// @param timeout covers planning, execution and the reading of the result
+public record QuerySession(
+        @Nullable String database,
+        String user,
+        ZoneId timeZone,
+        @Nullable Integer replicaNumber,
+        Duration timeout,
+        AccessCheck accessCheck,
+        QueryCancellation cancellation) {
+
+    /// Authorizes each stored table of a query. System tables filter their own rows.
+    @FunctionalInterface
+    public interface AccessCheck {
+        /// Throws `ACCESS_DENIED` unless the user may read the table.
+        void checkSelect(String databaseName, String tableName);
+    }
+}
