@@ -1,0 +1,115 @@
+package io.cinder.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SegmentMergerTest {
+    private final BatchEncoder encoder = new BatchEncoder();
+    private final SegmentMerger merger = new SegmentMerger();
+
+    @Test
+    void keepsSelectedRowsWithTheirVersionsThroughRepeatedMerges() throws IOException {
+        for (int seed = 0; seed < 60; seed++) {
+            checkMerges(seed, 1_500);
+        }
+    }
+
+    @Test
+    void mergesInputsThatNeedSeveralRounds() throws IOException {
+        for (int seed = 100; seed < 104; seed++) {
+            checkMerges(seed, 45_000);
+        }
+    }
+
+    @Test
+    void fillsAddedColumnsWithTheirDefaultsAndOmitsDroppedOnes() throws IOException {
+        Column id = new Column(0, "id", DataType.INT, false);
+        TableSchema before = new TableSchema(
+                1, List.of(id, new Column(1, "dropped", DataType.INT, false)), List.of(0), List.of(0), 1, null);
+        TableSchema after = new TableSchema(
+                2,
+                List.of(
+                        id,
+                        new Column(2, "channel", DataType.STRING, false, "store"),
+                        new Column(3, "note", DataType.STRING, true),
+                        new Column(4, "tax", DataType.ofDecimal(30, 2), false, "-1.50")),
+                List.of(0),
+                List.of(0),
+                1,
+                null);
+
+        Segment merged =
+                mergeSegments(after, List.of(encodeVersion(before, List.of(List.of(7, 8)), 1)), VersionSet.ALL);
+
+        assertThat(RandomTable.readRows(merged, after.columns()))
+                .containsExactly(Arrays.asList(7L, "store", null, new BigDecimal("-1.50")));
+    }
+
+    private void checkMerges(int seed, int maxRowsPerLoad) throws IOException {
+        Random random = new Random(seed);
+        RandomTable table = new RandomTable(random);
+        TableSchema source = table.getSchema();
+        TableSchema schema =
+                new TableSchema(1, source.columns(), source.sortColumnIds(), source.hashColumnIds(), 1, null);
+        VersionSet selected = VersionSet.ALL.subtract(VersionSet.of(random.nextInt(1, 8)));
+        List<Segment> loads = new ArrayList<>();
+        List<List<Object>> expectedRows = new ArrayList<>();
+        List<SegmentVersion> expectedVersions = new ArrayList<>();
+        for (long version = 1; version <= 7; version++) {
+            List<List<Object>> rows = table.generateRows(random.nextInt(1, maxRowsPerLoad));
+            loads.add(encodeVersion(schema, rows, version));
+            if (selected.contains(version)) {
+                expectedVersions.add(new SegmentVersion(version, new TransactionId(100 - version), rows.size()));
+                for (List<Object> row : rows) {
+                    expectedRows.add(
+                            Stream.concat(row.stream(), Stream.of(version)).toList());
+                }
+            }
+        }
+
+        Segment first = mergeSegments(schema, loads.subList(0, 3), VersionSet.ALL);
+        Segment second = mergeSegments(schema, loads.subList(3, 6), VersionSet.ALL);
+        Segment merged = mergeSegments(schema, List.of(second, loads.getLast(), first), selected);
+
+        List<Column> columns = Stream.concat(schema.columns().stream(), Stream.of(Segment.VERSION_COLUMN))
+                .toList();
+        List<List<Object>> actualRows = RandomTable.readRows(merged, columns);
+        assertThat(merged.readVersions()).as("seed %d", seed).isEqualTo(expectedVersions);
+        assertThat(actualRows).as("seed %d", seed).isSortedAccordingTo(table.getRowOrder());
+        assertThat(HashMultiset.create(actualRows)).as("seed %d", seed).isEqualTo(HashMultiset.create(expectedRows));
+    }
+
+    private Segment encodeVersion(TableSchema schema, List<List<Object>> rows, long version) {
+        ByteBuffer bytes = encoder.encodeBatch(schema, RandomTable.createBatch(schema, rows))
+                .getFirst()
+                .bytes();
+        return Segment.open(SegmentSource.of(bytes)).bindVersion(version, new TransactionId(100 - version));
+    }
+
+    private Segment mergeSegments(TableSchema schema, List<Segment> segments, VersionSet versions) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        merger.mergeSegments(
+                schema,
+                segments.stream()
+                        .map(segment -> new SegmentSelection(segment, versions))
+                        .toList(),
+                Channels.newChannel(bytes)::write);
+        return Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray())));
+    }
+}
