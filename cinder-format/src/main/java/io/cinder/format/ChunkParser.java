@@ -1,0 +1,85 @@
+package io.cinder.format;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.format.convert.BatchBuilder;
+import io.cinder.format.convert.MalformedRecordException;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.convert.Workspace;
+import io.cinder.format.value.Excerpts;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/// Parses CSV or JSON into column batches. It holds only scratch memory, so one instance serves any table and format.
+/// One thread at a time may use it. It never modifies the input.
+public final class ChunkParser {
+    private final Workspace workspace = new Workspace();
+    private IntToLongFunction lineOfOffset = _ -> 0;
+
+    /// Replaces the contents of `batch`, which has the types of the plan's columns, with the valid rows of `chunk`.
+    public ParseResult parseChunk(InputChunk chunk, ColumnBatch batch) {
+        TextFormat.Records records = chunk.records();
+        BatchBuilder builder = createBuilder(chunk.plan(), chunk.buffer(), records, batch);
+        LineCounter lines = new LineCounter(chunk);
+        lineOfOffset = lines::findLine;
+        RejectedRow fatalError = null;
+        try {
+            builder.addRecords(records.start(), records.end());
+        } catch (MalformedRecordException exception) {
+            int offset = exception.getOffset();
+            String excerpt =
+                    offset < records.end() ? Excerpts.formatBytes(chunk.buffer(), offset, records.end()) : null;
+            fatalError = new RejectedRow(lines.findLine(offset), null, excerpt, exception.getMessage());
+        }
+        builder.finishBatch();
+        return ParseResult.of(lines.findLine(chunk.end()) - 1, builder.getRejections(), lineOfOffset, fatalError);
+    }
+
+    /// Like [#parseChunk], for independent messages of any number of records each. Message `i` spans `offsets[i]` to
+    /// `offsets[i + 1]` of the padded `buffer`, and is reported as line `i + 1`. A malformed message yields one
+    /// rejection and no rows, so the result has no fatal error.
+    public ParseResult parseMessages(
+            InputPlan plan, byte[] buffer, int[] offsets, int messageCount, ColumnBatch batch) {
+        InputChunk.checkPadding(buffer, offsets[0], offsets[messageCount]);
+        TextFormat.Records records = new TextFormat.Records(
+                offsets[0], offsets[messageCount], plan.getTextFormat().getMessageTokenizerFactory());
+        BatchBuilder builder = createBuilder(plan, buffer, records, batch);
+        lineOfOffset = offset -> countMessagesThrough(offsets, messageCount, offset);
+        for (int index = 0; index < messageCount; index++) {
+            int start = offsets[index];
+            int end = offsets[index + 1];
+            try {
+                builder.addRecords(start, end);
+            } catch (MalformedRecordException exception) {
+                builder.discardRowsFrom(start);
+                builder.getRejections()
+                        .addRow(
+                                start,
+                                () -> new RejectionLog.Detail(
+                                        null, Excerpts.formatBytes(buffer, start, end), exception.getMessage()));
+            }
+        }
+        builder.finishBatch();
+        return ParseResult.of(messageCount, builder.getRejections(), lineOfOffset, null);
+    }
+
+    /// Returns the line of a row of the last batch, whose input must still be intact. Call it in row order.
+    public long getRowLine(int rowIndex) {
+        return lineOfOffset.applyAsLong(workspace.getRowOffset(rowIndex));
+    }
+
+    private BatchBuilder createBuilder(InputPlan plan, byte[] buffer, TextFormat.Records records, ColumnBatch batch) {
+        BatchBuilder.Source source =
+                new BatchBuilder.Source(buffer, records.end() - records.start(), records.tokenizerFactory());
+        return new BatchBuilder(source, plan.getColumns(), plan.getCaster(), batch, workspace);
+    }
+
+    /// Counts the messages that start at or before `offset`. Empty messages share their start with the next one.
+    private static int countMessagesThrough(int[] offsets, int messageCount, int offset) {
+        int index = Arrays.binarySearch(offsets, 0, messageCount, offset);
+        int count = index < 0 ? -index - 1 : index;
+        while (count < messageCount && offsets[count] <= offset) {
+            count++;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,63 @@
+package io.cinder.format;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// The items of the `columns` option.
+///
+/// @param fieldNames the names of the input's fields, in order and without backticks
+/// @param assignments the items of the form `name=expression`, as written
+record ColumnsOption(List<String> fieldNames, List<String> assignments) {
+    static final ColumnsOption EMPTY = new ColumnsOption(List.of(), List.of());
+
+    private static final Pattern NAME = Pattern.compile("`([^`]+)`|([^`='\"()]+)");
+
+    static ColumnsOption parse(String text) {
+        if (text.isBlank()) {
+            return EMPTY;
+        }
+        List<String> fieldNames = new ArrayList<>();
+        List<String> assignments = new ArrayList<>();
+        for (String item : splitItems(text)) {
+            Matcher name = NAME.matcher(item);
+            if (name.matches()) {
+                fieldNames.add(Objects.requireNonNullElse(name.group(1), item));
+            } else {
+                checkArgument(item.indexOf('=') > 0);
+                assignments.add(item);
+            }
+        }
+        return new ColumnsOption(List.copyOf(fieldNames), List.copyOf(assignments));
+    }
+
+    /// Splits at the commas outside parentheses and quotes.
+    private static List<String> splitItems(String text) {
+        List<String> items = new ArrayList<>();
+        int itemStart = 0;
+        int depth = 0;
+        char quote = 0;
+        boolean escaped = false;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (quote != 0) {
+                quote = character == quote && !escaped ? 0 : quote;
+                escaped = character == '\\' && !escaped;
+            } else if (character == '\'' || character == '"' || character == '`') {
+                quote = character;
+            } else if (character == '(' || character == ')') {
+                depth += character == '(' ? 1 : -1;
+            } else if (character == ',' && depth == 0) {
+                items.add(text.substring(itemStart, index).strip());
+                itemStart = index + 1;
+            }
+        }
+        checkArgument(depth == 0 && quote == 0);
+        items.add(text.substring(itemStart).strip());
+        return items;
+    }
+}

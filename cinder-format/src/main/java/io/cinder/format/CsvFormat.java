@@ -1,0 +1,74 @@
+package io.cinder.format;
+
+import com.google.common.collect.ImmutableList;
+import io.cinder.core.schema.Column;
+import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.csv.CsvBoundaries;
+import io.cinder.format.csv.CsvHeader;
+import io.cinder.format.csv.CsvLayout;
+import io.cinder.format.csv.CsvPreamble;
+import java.util.List;
+
+/// Maps CSV fields to columns, by position or by the header.
+final class CsvFormat implements TextFormat {
+    private final InputOptions options;
+    private final List<Column> columns;
+    private final CsvLayout positionalLayout;
+
+    CsvFormat(InputOptions options, List<Column> columns, List<String> fieldNames) {
+        this.options = options;
+        this.columns = columns;
+        List<String> allNames = ImmutableList.<String>builder()
+                .addAll(fieldNames)
+                .addAll(options.hiddenFieldNames())
+                .build();
+        positionalLayout = new CsvLayout(
+                options.csvSyntax(),
+                InputPlan.mapFields(allNames, columns),
+                options.hiddenFieldNames().size());
+    }
+
+    @Override
+    public BoundaryFinder createBoundaryFinder() {
+        return new CsvBoundaryFinder();
+    }
+
+    @Override
+    public Tokenizer.Factory getMessageTokenizerFactory() {
+        OptionReader.checkOption(
+                options.skippedLineCount() == 0 && options.headerLineCount() == 0,
+                "Options skip_lines and format=csv_with_names do not apply to messages");
+        return positionalLayout;
+    }
+
+    private final class CsvBoundaryFinder implements BoundaryFinder {
+        private final CsvPreamble preamble =
+                new CsvPreamble(options.csvSyntax(), options.skippedLineCount(), options.headerLineCount());
+        private CsvLayout layout = positionalLayout;
+
+        @Override
+        public Records findRecords(byte[] buffer, int start, int end, boolean last) {
+            int recordStart = start;
+            if (!preamble.isComplete()) {
+                recordStart = preamble.consumeLines(buffer, start, end, last);
+                applyHeader();
+                if (!preamble.isComplete()) {
+                    return new Records(recordStart, recordStart, layout);
+                }
+            }
+            return new Records(
+                    recordStart,
+                    last ? end : CsvBoundaries.findLastBoundary(options.csvSyntax(), buffer, recordStart, end),
+                    layout);
+        }
+
+        private void applyHeader() {
+            CsvHeader header = preamble.getHeader();
+            if (header != null && options.fieldNames().isEmpty()) {
+                layout = new CsvLayout(options.csvSyntax(), header.mapColumns(options.csvSyntax(), columns), 0);
+            } else if (header != null) {
+                header.checkOrder(options.fieldNames());
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.cinder.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.csv.CsvSyntax;
+import io.cinder.format.json.JsonPath;
+import io.cinder.format.value.DateOrder;
+import io.cinder.format.value.ValueSyntax;
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The options that say how to read a load's input, with all defaults applied. `docs/input-formats.md` lists them.
+///
+/// @param skippedLineCount the CSV lines to skip, before the header if there is one
+/// @param headerLineCount 0, 1 for `csv_with_names`, or 2 for `csv_with_names_and_types`
+/// @param fieldNames the plain names in `columns`; empty if the fields are the table's columns
+/// @param hiddenFieldNames optional CSV fields after the table's columns
+/// @param assignments the `name=expression` items in `columns`, which the caller evaluates
+/// @param where a row filter, which the caller evaluates
+/// @param timeZone replaces the table's time zone for this load
+public record InputOptions(
+        InputFormat format,
+        Compression compression,
+        Charset encoding,
+        CsvSyntax csvSyntax,
+        int skippedLineCount,
+        int headerLineCount,
+        List<String> fieldNames,
+        List<String> hiddenFieldNames,
+        List<String> assignments,
+        @Nullable String where,
+        List<JsonPath> jsonPaths,
+        JsonPath jsonRoot,
+        ValueSyntax valueSyntax,
+        @Nullable ZoneId timeZone) {
+
+    /// Reads the options under their Doris and StarRocks names, in any letter case, and ignores other entries.
+    public static InputOptions parse(Map<String, String> options, InputDialect dialect) {
+        return new InputOptionsParser(new OptionReader(options), dialect).parseOptions();
+    }
+
+    /// Returns whether the input must pass through an [InputDecoder].
+    public boolean needsDecoding() {
+        return compression != Compression.NONE || !encoding.equals(UTF_8);
+    }
+
+    /// Returns the options that determine which rows the decoded input yields, in one spelling.
+    ///
+    /// Stored fingerprints depend on this text, so it must never change for an existing request. It mentions
+    /// no table column, and an option appears only if it differs from a fixed baseline, so that new options leave
+    /// it unchanged.
+    public String getCanonicalForm() {
+        StringBuilder form = new StringBuilder(format.name());
+        if (format == InputFormat.CSV) {
+            appendCsvOptions(form);
+        }
+        fieldNames.forEach(name -> appendOption(form, "field", FieldMapping.normalizeName(name), null));
+        assignments.forEach(assignment -> appendOption(form, "assignment", assignment, null));
+        appendOption(form, "where", where, null);
+        jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
+        appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");
+        appendOption(form, "decimal_separator", valueSyntax.decimalSeparator(), '.');
+        appendOption(form, "thousands_separator", valueSyntax.thousandsSeparator(), null);
+        appendOption(form, "date_order", valueSyntax.dateOrder(), DateOrder.YMD);
+        appendOption(form, "timezone", timeZone == null ? null : timeZone.normalized(), null);
+        return form.toString();
+    }
+
+    private void appendCsvOptions(StringBuilder form) {
+        appendOption(form, "column_separator", HexFormat.of().formatHex(csvSyntax.separator()), "2c");
+        appendOption(form, "line_delimiter", HexFormat.of().formatHex(csvSyntax.lineDelimiter()), "0a");
+        // Undeclared quoting loads only input on which both endpoints agree, so a retry may use either endpoint.
+        if (csvSyntax.quoting() != CsvSyntax.Quoting.UNDECLARED) {
+            String enclose =
+                    csvSyntax.quoting() == CsvSyntax.Quoting.NONE ? "none" : Character.toString(csvSyntax.quote());
+            appendOption(
+                    form,
+                    "enclose",
+                    enclose,
+                    InputOptionsParser.isUsuallyQuoted(csvSyntax.separator()) ? "\"" : "none");
+        }
+        appendOption(form, "escape", csvSyntax.escape(), CsvSyntax.NO_ESCAPE);
+        appendOption(form, "trim_space", csvSyntax.trimSpace(), false);
+        appendOption(form, "trim_double_quotes", csvSyntax.trimDoubleQuotes(), false);
+        appendOption(form, "skip_lines", skippedLineCount, 0);
+        appendOption(form, "header_lines", headerLineCount, 0);
+    }
+
+    private static void appendOption(
+            StringBuilder form, String name, @Nullable Object value, @Nullable Object baseline) {
+        if (value != null && !value.equals(baseline)) {
+            String text = value.toString();
+            form.append(';')
+                    .append(name)
+                    .append('=')
+                    .append(text.length())
+                    .append(':')
+                    .append(text);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.cinder.format;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.cinder.format.OptionReader.checkOption;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.primitives.Bytes;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.csv.CsvSyntax;
+import io.cinder.format.json.JsonPath;
+import io.cinder.format.value.DateOrder;
+import io.cinder.format.value.Excerpts;
+import io.cinder.format.value.ValueSyntax;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/// Validates input options and applies their defaults.
+final class InputOptionsParser {
+    /// The index of a name is its number of header lines.
+    private static final List<String> CSV_FORMAT_NAMES = List.of("csv", "csv_with_names", "csv_with_names_and_types");
+    /// Hints about the shape of JSON input, which the parser recognizes by itself with the same result.
+    private static final List<String> REDUNDANT_FLAGS =
+            List.of("strip_outer_array", "read_json_by_line", "ignore_json_size", "fuzzy_parse", "num_as_string");
+    private static final JsonFactory JSON_FACTORY = new JsonFactory();
+
+    private final OptionReader reader;
+    private final InputDialect dialect;
+
+    InputOptionsParser(OptionReader reader, InputDialect dialect) {
+        this.reader = reader;
+        this.dialect = dialect;
+    }
+
+    static boolean isUsuallyQuoted(byte[] separator) {
+        return separator.length == 1 && (separator[0] == ',' || separator[0] == ';');
+    }
+
+    InputOptions parseOptions() {
+        checkFlags();
+        String formatName = reader.findText("format").orElse("csv").toLowerCase(Locale.ROOT);
+        ColumnsOption columns = parseColumns("columns");
+        InputOptions options = new InputOptions(
+                parseFormat(formatName),
+                reader.parseOption(
+                                InputOptionsParser::parseCompression,
+                                "gzip, deflate, zstd, lz4, bzip2 or none",
+                                "compress_type",
+                                "compression",
+                                "content-encoding")
+                        .orElse(Compression.NONE),
+                reader.parseOption(Charset::forName, "a character set such as UTF-16 or windows-1252", "encoding")
+                        .orElse(UTF_8),
+                parseCsvSyntax(),
+                reader.findCount("skip_lines", "skip_header").orElse(0),
+                Math.max(CSV_FORMAT_NAMES.indexOf(formatName), 0),
+                columns.fieldNames(),
+                columns.fieldNames().isEmpty() ? parseColumns("hidden_columns").fieldNames() : List.of(),
+                columns.assignments(),
+                reader.findText("where").orElse(null),
+                reader.parseOption(
+                                InputOptionsParser::parseJsonPaths,
+                                "a JSON array of paths such as [\"$.id\"]",
+                                "jsonpaths")
+                        .orElse(List.of()),
+                JsonPath.parse("json_root", reader.findText("json_root").orElse("$")),
+                parseValueSyntax(),
+                reader.parseOption(ZoneId::of, "a time zone such as Asia/Shanghai or +08:00", "timezone", "time_zone")
+                        .orElse(null));
+        checkFormatSupport(options);
+        return options;
+    }
+
+    private void checkFlags() {
+        REDUNDANT_FLAGS.forEach(reader::findFlag);
+        checkOption(
+                reader.findFlag("strict_mode").orElse(true),
+                "Option strict_mode=false is not supported, because it replaces invalid values with NULL; set max_filter_ratio to skip invalid rows");
+        checkOption(
+                !reader.findFlag("empty_field_as_null").orElse(false),
+                "Option empty_field_as_null=true is not supported; write \\N for NULL in a string column");
+    }
+
+    /// Refuses options that would change the rows of another format, instead of ignoring them.
+    private static void checkFormatSupport(InputOptions options) {
+        ValueSyntax syntax = options.valueSyntax();
+        checkOption(
+                options.format() == InputFormat.JSON
+                        || (options.jsonPaths().isEmpty()
+                                && options.jsonRoot().steps().isEmpty()),
+                "Options jsonpaths and json_root require format=json");
+        checkOption(
+                options.format() == InputFormat.CSV
+                        || (options.skippedLineCount() == 0
+                                && syntax.decimalSeparator() == '.'
+                                && syntax.thousandsSeparator() == null),
+                "Options skip_lines, skip_header, decimal_separator and thousands_separator require a CSV format");
+        checkOption(
+                options.format() != InputFormat.PARQUET || options.encoding().equals(UTF_8),
+                "Option encoding does not apply to format=parquet");
+    }
+
+    private ColumnsOption parseColumns(String name) {
+        return reader.parseOption(
+                        ColumnsOption::parse, "a comma-separated list of names and name=expression items", name)
+                .orElse(ColumnsOption.EMPTY);
+    }
+
+    private CsvSyntax parseCsvSyntax() {
+        byte[] separator = reader.findDelimiter("column_separator")
+                .orElse(new byte[] {(byte) (dialect == InputDialect.NATIVE ? ',' : '\t')});
+        byte[] lineDelimiter =
+                reader.findDelimiter("line_delimiter", "row_delimiter").orElse(new byte[] {'\n'});
+        checkOption(
+                Bytes.indexOf(separator, lineDelimiter) < 0, "Option column_separator must not contain line_delimiter");
+        boolean trimDoubleQuotes = reader.findFlag("trim_double_quotes").orElse(false);
+        CsvSyntax.Quoting quoting = chooseQuoting(separator, trimDoubleQuotes);
+        boolean enclosed = quoting == CsvSyntax.Quoting.ENCLOSED;
+        char quote = enclosed ? reader.findCharacter("enclose").orElse('"') : '"';
+        // A quote that escapes itself is the doubling that is always accepted.
+        int escape = reader.findCharacter("escape")
+                .filter(character -> character != quote)
+                .map(character -> (int) character)
+                .orElse(CsvSyntax.NO_ESCAPE);
+        for (byte value : Bytes.concat(separator, lineDelimiter)) {
+            checkOption(
+                    value != escape && !(enclosed && value == quote),
+                    "Options column_separator and line_delimiter must not contain the enclose or escape character");
+        }
+        return new CsvSyntax(
+                separator,
+                lineDelimiter,
+                quoting,
+                (byte) quote,
+                escape,
+                reader.findFlag("trim_space").orElse(false),
+                trimDoubleQuotes && !(enclosed && quote == '"'));
+    }
+
+    private CsvSyntax.Quoting chooseQuoting(byte[] separator, boolean trimDoubleQuotes) {
+        Optional<String> enclose = reader.findText("enclose");
+        if (enclose.isPresent()) {
+            return enclose.get().equalsIgnoreCase("none") ? CsvSyntax.Quoting.NONE : CsvSyntax.Quoting.ENCLOSED;
+        }
+        if (dialect == InputDialect.NATIVE && isUsuallyQuoted(separator)) {
+            return CsvSyntax.Quoting.ENCLOSED;
+        }
+        boolean isText = trimDoubleQuotes || (dialect == InputDialect.STREAM_LOAD && !isUsuallyQuoted(separator));
+        return isText ? CsvSyntax.Quoting.NONE : CsvSyntax.Quoting.UNDECLARED;
+    }
+
+    private ValueSyntax parseValueSyntax() {
+        char decimalSeparator = reader.findCharacter("decimal_separator").orElse('.');
+        checkOption(
+                decimalSeparator == '.' || decimalSeparator == ',',
+                "Option decimal_separator must be a point or a comma");
+        Character thousandsSeparator =
+                reader.findCharacter("thousands_separator").orElse(null);
+        checkOption(
+                thousandsSeparator == null
+                        || (thousandsSeparator != decimalSeparator && ".,' ".indexOf(thousandsSeparator) >= 0),
+                "Option thousands_separator must be a point, a comma, an apostrophe or \\x20, and differ from decimal_separator");
+        DateOrder dateOrder = reader.parseOption(
+                        text -> DateOrder.valueOf(text.toUpperCase(Locale.ROOT)), "ymd, dmy or mdy", "date_order")
+                .orElse(DateOrder.YMD);
+        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder);
+    }
+
+    private static InputFormat parseFormat(String name) {
+        return switch (name) {
+            case "json" -> InputFormat.JSON;
+            case "parquet" -> InputFormat.PARQUET;
+            case String _ when CSV_FORMAT_NAMES.contains(name) -> InputFormat.CSV;
+            default ->
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "Option format must be %s, json or parquet, but is '%s'"
+                                .formatted(String.join(", ", CSV_FORMAT_NAMES), Excerpts.formatText(name)));
+        };
+    }
+
+    private static Compression parseCompression(String text) {
+        String name = text.toUpperCase(Locale.ROOT);
+        return switch (name) {
+            case "", "IDENTITY", "PLAIN" -> Compression.NONE;
+            case "GZ", "X-GZIP" -> Compression.GZIP;
+            case "ZST" -> Compression.ZSTD;
+            case "LZ4_FRAME", "LZ4FRAME" -> Compression.LZ4;
+            case "BZ2" -> Compression.BZIP2;
+            default -> Compression.valueOf(name);
+        };
+    }
+
+    private static List<JsonPath> parseJsonPaths(String text) {
+        if (text.isBlank()) {
+            return List.of();
+        }
+        try (JsonParser parser = JSON_FACTORY.createParser(text)) {
+            checkArgument(parser.nextToken() == JsonToken.START_ARRAY);
+            List<JsonPath> paths = new ArrayList<>();
+            while (parser.nextToken() == JsonToken.VALUE_STRING) {
+                paths.add(JsonPath.parse("jsonpaths", parser.getText()));
+            }
+            checkArgument(parser.currentToken() == JsonToken.END_ARRAY && parser.nextToken() == null);
+            return List.copyOf(paths);
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(exception);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.cinder.format;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.value.ValueCaster;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// Input options bound to the columns that a load produces. Immutable, and shared by the threads of a load.
+public final class InputPlan {
+    private final InputOptions options;
+    private final List<Column> columns;
+    private final ValueCaster caster;
+    private final @Nullable TextFormat textFormat;
+
+    private InputPlan(InputOptions options, List<Column> columns, ZoneId tableTimeZone) {
+        this.options = options;
+        this.columns = columns;
+        caster = new ValueCaster(options.valueSyntax(), Objects.requireNonNullElse(options.timeZone(), tableTimeZone));
+        List<String> fieldNames = options.fieldNames().isEmpty()
+                ? columns.stream().map(Column::name).toList()
+                : options.fieldNames();
+        textFormat = switch (options.format()) {
+            case CSV -> new CsvFormat(options, columns, fieldNames);
+            case JSON -> new JsonFormat(options, columns, fieldNames);
+            case PARQUET -> null;
+        };
+    }
+
+    /// Binds `options` to the columns of the batches. Input fields match `outputColumns` by name; other fields are
+    /// skipped, and a column without a field takes its DEFAULT or NULL.
+    public static InputPlan create(InputOptions options, List<Column> outputColumns, ZoneId tableTimeZone) {
+        return new InputPlan(options, List.copyOf(outputColumns), tableTimeZone);
+    }
+
+    public InputOptions getOptions() {
+        return options;
+    }
+
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    public ValueCaster getCaster() {
+        return caster;
+    }
+
+    public ColumnBatch createBatch() {
+        return ColumnBatch.create(columns.stream().map(Column::type).toList(), 0);
+    }
+
+    /// Creates a splitter for one CSV or JSON input.
+    public RecordSplitter createSplitter() {
+        return new RecordSplitter(this);
+    }
+
+    TextFormat getTextFormat() {
+        checkState(textFormat != null, "Not a text format: format=%s", options.format());
+        return textFormat;
+    }
+
+    static FieldMapping mapFields(List<String> fieldNames, List<Column> columns) {
+        FieldMapping mapping = FieldMapping.matchNames(fieldNames, columns);
+        OptionReader.checkOption(
+                columns.isEmpty() || mapping.findAbsentColumns(columns).size() < columns.size(),
+                "Option columns names no column of the table");
+        mapping.checkRequiredColumns(columns, ErrorCode.INVALID_OPTION, "Option columns");
+        return mapping;
+    }
+}

@@ -1,0 +1,37 @@
+package io.cinder.format;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.scan.ByteSearch;
+import java.util.HexFormat;
+import java.util.List;
+
+/// Recognizes, by its first bytes, input that is not UTF-8 text, so that the error can name the missing option.
+record InputSignature(byte[] prefix, String advice) {
+    static final int MAX_PREFIX_BYTES = 10;
+
+    private static final List<InputSignature> SIGNATURES = List.of(
+            of("fffe0000", "UTF-32 text; set encoding to UTF-32"),
+            of("0000feff", "UTF-32 text; set encoding to UTF-32"),
+            of("fffe", "UTF-16 text; set encoding to UTF-16"),
+            of("feff", "UTF-16 text; set encoding to UTF-16"),
+            of("1f8b", "compressed; set compress_type to gzip"),
+            of("28b52ffd", "compressed; set compress_type to zstd"),
+            of("04224d18", "compressed; set compress_type to lz4"),
+            of("425a6839314159265359", "compressed; set compress_type to bzip2"),
+            of("5041523115", "a Parquet file; set format to parquet"),
+            of("504b0304", "a ZIP archive or a spreadsheet; extract it, or export it as CSV"));
+
+    static void checkText(byte[] buffer, int start, int end) {
+        for (InputSignature signature : SIGNATURES) {
+            if (ByteSearch.startsWith(buffer, start, end, signature.prefix)) {
+                throw new CinderException(
+                        ErrorCode.MALFORMED_INPUT, "The input is not UTF-8 text at line 1: it is " + signature.advice);
+            }
+        }
+    }
+
+    private static InputSignature of(String hexPrefix, String advice) {
+        return new InputSignature(HexFormat.of().parseHex(hexPrefix), advice);
+    }
+}

@@ -1,0 +1,67 @@
+package io.cinder.format;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.json.JsonBoundaries;
+import io.cinder.format.json.JsonLayout;
+import io.cinder.format.json.JsonPath;
+import io.cinder.format.json.JsonTokenizer;
+import io.cinder.format.json.PathTree;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Maps JSON values to columns, by key or by `jsonpaths`.
+final class JsonFormat implements TextFormat {
+    private final JsonLayout layout;
+
+    JsonFormat(InputOptions options, List<Column> columns, List<String> fieldNames) {
+        List<JsonPath> paths = options.jsonPaths();
+        List<String> names = new ArrayList<>(fieldNames);
+        if (paths.isEmpty()) {
+            FieldMapping.DELETE_FLAG_NAMES.stream()
+                    .filter(flagName -> fieldNames.stream().noneMatch(flagName::equalsIgnoreCase))
+                    .forEach(names::add);
+        } else if (paths.size() != names.size()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Option jsonpaths has %d paths for %d columns; set columns to one name for each path"
+                            .formatted(paths.size(), names.size()));
+        }
+        layout = new JsonLayout(
+                paths.isEmpty() ? PathTree.ofNames(names) : PathTree.ofPaths(paths),
+                InputPlan.mapFields(names, columns),
+                options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot())),
+                options.csvSyntax().lineDelimiter());
+    }
+
+    @Override
+    public BoundaryFinder createBoundaryFinder() {
+        return new JsonBoundaryFinder();
+    }
+
+    @Override
+    public Tokenizer.Factory getMessageTokenizerFactory() {
+        return createTokenizerFactory(false, false);
+    }
+
+    private Tokenizer.Factory createTokenizerFactory(boolean startsInArray, boolean endsInArray) {
+        return (table, rejections) -> new JsonTokenizer(layout, startsInArray, endsInArray, table, rejections);
+    }
+
+    private final class JsonBoundaryFinder implements BoundaryFinder {
+        private boolean inArray;
+
+        @Override
+        public Records findRecords(byte[] buffer, int start, int end, boolean last) {
+            JsonBoundaries.Boundary first = new JsonBoundaries.Boundary(start, inArray);
+            JsonBoundaries.Boundary boundary = last
+                    ? new JsonBoundaries.Boundary(end, false)
+                    : JsonBoundaries.findLastBoundary(buffer, first, end);
+            inArray = boundary.inArray();
+            return new Records(start, boundary.offset(), createTokenizerFactory(first.inArray(), inArray));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.cinder.format;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Ints;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.value.Excerpts;
+import java.io.ByteArrayOutputStream;
+import java.time.DateTimeException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// Typed access to options by case-insensitive name. Where several names are given, they are synonyms.
+final class OptionReader {
+    /// The limit of StarRocks.
+    private static final int MAX_DELIMITER_BYTES = 50;
+    /// Doris writes several bytes after one prefix, as in `\x0102`.
+    private static final Pattern HEX_DELIMITER = Pattern.compile("(?:\\\\|0)[xX]((?:\\p{XDigit}{2})++)");
+    private static final Pattern DELIMITER_TOKEN =
+            Pattern.compile("\\\\[xX](\\p{XDigit}{2})|\\\\[tnr\\\\]|.", Pattern.DOTALL);
+
+    private final Map<String, String> valuesByName = new HashMap<>();
+
+    OptionReader(Map<String, String> options) {
+        options.forEach((name, value) -> valuesByName.put(name.toLowerCase(Locale.ROOT), value));
+    }
+
+    /// Applies `parser`, which throws `IllegalArgumentException` or `DateTimeException` unless the value is `expected`.
+    <T> Optional<T> parseOption(Function<String, T> parser, String expected, String... names) {
+        T result = null;
+        for (String name : names) {
+            String text = valuesByName.get(name);
+            if (text == null) {
+                continue;
+            }
+            T value;
+            try {
+                value = parser.apply(text);
+            } catch (IllegalArgumentException | DateTimeException exception) {
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "Option %s must be %s, but is '%s'".formatted(name, expected, Excerpts.formatText(text)),
+                        exception);
+            }
+            checkOption(
+                    result == null || Objects.deepEquals(result, value),
+                    "Option " + name + " contradicts its synonym " + names[0]);
+            result = value;
+        }
+        return Optional.ofNullable(result);
+    }
+
+    /// Returns the value without surrounding spaces, unless it is absent or blank.
+    Optional<String> findText(String name) {
+        return Optional.ofNullable(valuesByName.get(name)).map(String::strip).filter(text -> !text.isEmpty());
+    }
+
+    Optional<Boolean> findFlag(String name) {
+        return parseOption(
+                text -> {
+                    checkArgument(text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
+                    return Boolean.parseBoolean(text);
+                },
+                "true or false",
+                name);
+    }
+
+    Optional<Integer> findCount(String... names) {
+        return parseOption(
+                text -> Ints.checkedCast(Integer.toUnsignedLong(Integer.parseUnsignedInt(text))),
+                "a number of lines",
+                names);
+    }
+
+    Optional<byte[]> findDelimiter(String... names) {
+        return parseOption(
+                OptionReader::decodeDelimiter,
+                "1 to " + MAX_DELIMITER_BYTES + " bytes (a tab is \\t, and a space is \\x20)",
+                names);
+    }
+
+    Optional<Character> findCharacter(String name) {
+        return findText(name)
+                .flatMap(_ -> parseOption(
+                        text -> {
+                            byte[] bytes = decodeDelimiter(text);
+                            checkArgument(bytes.length == 1 && bytes[0] >= 0);
+                            return (char) bytes[0];
+                        },
+                        "one ASCII character",
+                        name));
+    }
+
+    static void checkOption(boolean valid, String message) {
+        if (!valid) {
+            throw new CinderException(ErrorCode.INVALID_OPTION, message);
+        }
+    }
+
+    private static byte[] decodeDelimiter(String text) {
+        Matcher hex = HEX_DELIMITER.matcher(text);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        if (hex.matches()) {
+            bytes.writeBytes(HexFormat.of().parseHex(hex.group(1)));
+        } else {
+            DELIMITER_TOKEN.matcher(text).results().forEach(token -> bytes.writeBytes(decodeToken(token)));
+        }
+        checkArgument(bytes.size() >= 1 && bytes.size() <= MAX_DELIMITER_BYTES);
+        return bytes.toByteArray();
+    }
+
+    private static byte[] decodeToken(MatchResult token) {
+        if (token.group(1) != null) {
+            return HexFormat.of().parseHex(token.group(1));
+        }
+        boolean isEscapeSequence = token.group().length() == 2 && token.group().startsWith("\\");
+        return (isEscapeSequence ? token.group().translateEscapes() : token.group()).getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,30 @@
+package io.cinder.format;
+
+import io.cinder.format.convert.RejectionLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// What a chunk held besides the rows in its batch. Lines count from 1 at the start of the chunk.
+///
+/// @param lineCount the number of line delimiters, to be added to the lines of all later chunks
+/// @param rejectedRows the first of the `rejectedRowCount` rejected rows, at most 100, in input order
+/// @param fatalError an error after which records cannot be told apart, and so cannot be counted. It fails the load
+///     whatever its error tolerance. Later chunks may be cut wrongly, so only the earliest one is meaningful.
+public record ParseResult(
+        long lineCount,
+        long rejectedRowCount,
+        List<RejectedRow> rejectedRows,
+        @Nullable RejectedRow fatalError) {
+    /// @param lineOfOffset maps the offsets in `rejections` to lines
+    public static ParseResult of(
+            long lineCount, RejectionLog rejections, IntToLongFunction lineOfOffset, @Nullable RejectedRow fatalError) {
+        List<RejectedRow> rows = new ArrayList<>();
+        rejections
+                .getDetailsByOffset()
+                .forEach((offset, detail) -> rows.add(new RejectedRow(
+                        lineOfOffset.applyAsLong(offset), detail.column(), detail.value(), detail.cause())));
+        return new ParseResult(lineCount, rejections.getRowCount(), List.copyOf(rows), fatalError);
+    }
+}

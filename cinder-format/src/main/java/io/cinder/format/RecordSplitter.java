@@ -1,0 +1,55 @@
+package io.cinder.format;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.scan.ByteSearch;
+import io.cinder.format.value.Excerpts;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/// Cuts one CSV or JSON input into chunks of whole records as it arrives. One thread at a time may use it.
+public final class RecordSplitter {
+    /// Holds several strings of the maximum size, and bounds the memory that a missing closing quote can take.
+    public static final int MAX_RECORD_BYTES = 16 << 20;
+
+    private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
+
+    private final InputPlan plan;
+    private final TextFormat.BoundaryFinder finder;
+    private boolean atInputStart = true;
+
+    RecordSplitter(InputPlan plan) {
+        this.plan = plan;
+        this.finder = plan.getTextFormat().createBoundaryFinder();
+    }
+
+    /// Returns the whole records at the start of a padded range. The range of the next call must begin with the bytes
+    /// after that chunk.
+    ///
+    /// @param last whether the input ends at `end`; the chunk then covers the whole range, and must be parsed
+    ///     even if it is empty, because that detects an unclosed JSON array
+    /// @return null if the range holds no whole record yet
+    public @Nullable InputChunk cutChunk(byte[] buffer, int start, int end, boolean last) {
+        InputChunk.checkPadding(buffer, start, end);
+        int textStart = start;
+        if (atInputStart) {
+            if (!last && end - start < InputSignature.MAX_PREFIX_BYTES) {
+                return null;
+            }
+            InputSignature.checkText(buffer, start, end);
+            textStart += ByteSearch.startsWith(buffer, start, end, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
+        }
+        TextFormat.Records records = finder.findRecords(buffer, textStart, end, last);
+        if (last || records.end() > textStart) {
+            atInputStart = false;
+            return new InputChunk(plan, buffer, start, records);
+        }
+        if (end - start >= MAX_RECORD_BYTES) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The line or record that starts with '%s' exceeds the limit of %d bytes; check line_delimiter, and look for an unclosed quote or bracket"
+                            .formatted(Excerpts.formatBytes(buffer, start, end), MAX_RECORD_BYTES));
+        }
+        return null;
+    }
+}

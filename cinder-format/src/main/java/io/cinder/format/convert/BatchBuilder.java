@@ -1,0 +1,201 @@
+package io.cinder.format.convert;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.Column;
+import io.cinder.format.value.Excerpts;
+import io.cinder.format.value.ValueCaster;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// Builds one batch from ranges of one buffer, by alternating between the tokenizer and the column writers. Not
+/// thread-safe.
+public final class BatchBuilder {
+    /// What a batch is built from.
+    ///
+    /// @param sizeBytes the total size of the ranges
+    public record Source(byte[] buffer, int sizeBytes, Tokenizer.Factory tokenizerFactory) {}
+
+    private final Source source;
+    private final List<Column> columns;
+    private final ValueCaster caster;
+    private final ColumnBatch batch;
+    private final Workspace workspace;
+    private final FieldTable table;
+    private final Tokenizer tokenizer;
+    private final List<ColumnWriter> writers = new ArrayList<>();
+    private final RejectionLog rejections = new RejectionLog();
+    /// Rows that stay in the vectors until [#finishBatch] removes them all in one pass.
+    private final BitSet discardedRows = new BitSet();
+    private int rowCount;
+    private int internerCount;
+
+    public BatchBuilder(
+            Source source, List<Column> columns, ValueCaster caster, ColumnBatch batch, Workspace workspace) {
+        this.source = source;
+        this.columns = columns;
+        this.caster = caster;
+        this.batch = batch;
+        this.workspace = workspace;
+        table = workspace.getTable();
+        tokenizer = source.tokenizerFactory().createTokenizer(table, rejections);
+        table.clear(tokenizer.getMapping().fieldCount());
+        batch.clear();
+    }
+
+    /// Adds the records of a range that follows all earlier ranges.
+    public void addRecords(int start, int end) throws MalformedRecordException {
+        tokenizer.setInput(source.buffer(), start, end);
+        while (tokenizer.hasRemaining()) {
+            tokenizer.readRecords();
+            if (table.isFull()) {
+                convertBlock();
+            }
+        }
+    }
+
+    /// Removes the rows whose records start at or after `offset`, without counting them as rejected.
+    public void discardRowsFrom(int offset) {
+        convertBlock();
+        for (int row = rowCount - 1; row >= 0 && workspace.getRowOffset(row) >= offset; row--) {
+            discardedRows.set(row);
+        }
+    }
+
+    public RejectionLog getRejections() {
+        return rejections;
+    }
+
+    public void finishBatch() {
+        convertBlock();
+        batch.setRowCount(rowCount);
+        if (!discardedRows.isEmpty()) {
+            int[] retainedRows = IntStream.range(0, rowCount)
+                    .filter(row -> !discardedRows.get(row))
+                    .toArray();
+            int[] rowOffsets = workspace.reserveRowOffsets(rowCount);
+            for (int index = 0; index < retainedRows.length; index++) {
+                rowOffsets[index] = rowOffsets[retainedRows[index]];
+            }
+            batch.retainRows(retainedRows, retainedRows.length);
+        }
+    }
+
+    private void convertBlock() {
+        int blockRowCount = table.getRowCount();
+        if (blockRowCount == 0) {
+            return;
+        }
+        if (writers.isEmpty()) {
+            createWriters(estimateRowCount());
+        }
+        batch.ensureCapacity(rowCount + blockRowCount);
+        int[] rowOffsets = workspace.reserveRowOffsets(rowCount + blockRowCount);
+        for (int row = 0; row < blockRowCount; row++) {
+            rowOffsets[rowCount + row] = table.getRowOffset(row);
+        }
+        FieldMapping mapping = tokenizer.getMapping();
+        for (int field : mapping.deleteFlagFields()) {
+            if (isPresent(field)) {
+                rejectDeletions(selectField(field));
+            }
+        }
+        ColumnWriter.RejectionHandler handler = this::rejectField;
+        for (int index = 0; index < writers.size(); index++) {
+            int field = mapping.fieldByColumn()[index];
+            if (isPresent(field)) {
+                writers.get(index).writeFields(selectField(field), handler);
+            } else {
+                writers.get(index).writeDefaults(rowCount, blockRowCount);
+            }
+        }
+        rowCount += blockRowCount;
+        table.clear(mapping.fieldCount());
+    }
+
+    private boolean isPresent(int field) {
+        return field != FieldMapping.ABSENT && field < table.getFieldCount();
+    }
+
+    private FieldBlock selectField(int field) {
+        return new FieldBlock(
+                source.buffer(),
+                table.getBounds(),
+                table.getBoundIndex(field),
+                table.getRowStride(),
+                table.getRowCount(),
+                rowCount,
+                workspace.reserveDeferredRows(table.getRowCount()));
+    }
+
+    /// Extrapolates from the first block.
+    private int estimateRowCount() {
+        int lastRow = table.getRowCount() - 1;
+        int sampleBytes = Math.max(table.getRowOffset(lastRow) - table.getRowOffset(0), 1);
+        return (int) ((long) lastRow * source.sizeBytes() / sampleBytes) + 1;
+    }
+
+    private void createWriters(int expectedRowCount) {
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            ColumnVector vector = batch.getVector(index);
+            checkArgument(
+                    vector.getType().equals(column.type()),
+                    "Vector of type=%s for column=%s",
+                    vector.getType(),
+                    column);
+            writers.add(new ColumnWriter(column, vector, createConverter(vector, expectedRowCount), caster, tokenizer));
+        }
+    }
+
+    private FastConverter createConverter(ColumnVector vector, int expectedRowCount) {
+        char separator = caster.syntax().decimalSeparator();
+        return switch (vector) {
+            case StringVector strings -> {
+                StringInterner interner = workspace.getInterner(internerCount++);
+                interner.reset(strings.getDictionary(), expectedRowCount);
+                yield new StringConverter(strings, interner);
+            }
+            case Int128Vector decimals -> new WideDecimalConverter(decimals, separator);
+            case LongVector longs ->
+                switch (longs.getType().kind()) {
+                    case BOOLEAN -> new BooleanConverter(longs);
+                    case FLOAT, DOUBLE -> new FloatingPointConverter(longs, separator);
+                    case DECIMAL -> new DecimalConverter(longs, separator);
+                    case DATE, DATETIME -> new DateTimeConverter(longs, caster.timeZone());
+                    default -> new IntegerConverter(longs);
+                };
+        };
+    }
+
+    private void rejectDeletions(FieldBlock flags) {
+        for (int row = 0; row < flags.rowCount(); row++) {
+            int start = flags.getStart(row);
+            int end = flags.getEnd(row);
+            if (end != FieldTable.MISSING && (end != start + 1 || flags.buffer()[start] != '0')) {
+                rejectField(
+                        flags, row, "__DORIS_DELETE_SIGN__ or __op", "the flag must be 0; deletes are not supported");
+            }
+        }
+    }
+
+    private void rejectField(FieldBlock block, int row, String columnName, String cause) {
+        if (discardedRows.get(rowCount + row)) {
+            return;
+        }
+        discardedRows.set(rowCount + row);
+        rejections.addRow(table.getRowOffset(row), () -> {
+            int end = block.getEnd(row);
+            boolean hasText = end != FieldTable.NULL && end != FieldTable.MISSING;
+            String value = hasText ? Excerpts.formatBytes(block.buffer(), block.getStart(row), Math.abs(end)) : null;
+            return new RejectionLog.Detail(columnName, value, cause);
+        });
+    }
+}

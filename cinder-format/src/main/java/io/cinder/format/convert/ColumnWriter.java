@@ -1,0 +1,130 @@
+package io.cinder.format.convert;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.schema.Column;
+import io.cinder.format.scan.ByteMasks;
+import io.cinder.format.value.InvalidValueException;
+import io.cinder.format.value.ValueCaster;
+import java.util.List;
+import java.util.Locale;
+
+/// Fills one vector of one batch: with a fast loop, and then field by field for what that loop defers (NULLs, defaults,
+/// escape sequences, unusual spellings and invalid values). Not thread-safe.
+final class ColumnWriter {
+    private static final List<String> NULL_SPELLINGS = List.of("null", "none", "nil", "na", "n/a", "#n/a", "nan", "-");
+
+    /// Receives the rows whose value does not fit.
+    interface RejectionHandler {
+        void rejectField(FieldBlock block, int row, String columnName, String cause);
+    }
+
+    private final Column column;
+    private final ColumnVector vector;
+    private final FastConverter converter;
+    private final ValueCaster caster;
+    private final Tokenizer tokenizer;
+    private final DefaultWriter defaultWriter;
+    private byte[] unescapedBytes = new byte[0];
+
+    ColumnWriter(Column column, ColumnVector vector, FastConverter converter, ValueCaster caster, Tokenizer tokenizer) {
+        this.column = column;
+        this.vector = vector;
+        this.converter = converter;
+        this.caster = caster;
+        this.tokenizer = tokenizer;
+        this.defaultWriter = new DefaultWriter(column, vector);
+    }
+
+    void writeDefaults(int firstRow, int rowCount) {
+        defaultWriter.fillRows(firstRow, firstRow + rowCount);
+    }
+
+    void writeFields(FieldBlock block, RejectionHandler handler) {
+        int deferredCount = converter.convertFields(block);
+        if (deferredCount > 0 && column.nullable()) {
+            deferredCount = writeNulls(block, deferredCount);
+        }
+        for (int index = 0; index < deferredCount; index++) {
+            int row = block.deferredRows()[index];
+            try {
+                writeField(block.firstRow() + row, block.buffer(), block.getStart(row), block.getEnd(row));
+            } catch (InvalidValueException exception) {
+                handler.rejectField(block, row, column.name(), exception.getMessage());
+            }
+        }
+    }
+
+    /// Handles the deferred rows that are plainly NULL, and returns the number of those that remain.
+    private int writeNulls(FieldBlock block, int deferredCount) {
+        boolean emptyIsNull = tokenizer.isBlankNull();
+        boolean missingIsNull = column.defaultValue() == null;
+        int remainingCount = 0;
+        for (int index = 0; index < deferredCount; index++) {
+            int row = block.deferredRows()[index];
+            int start = block.getStart(row);
+            int end = block.getEnd(row);
+            boolean isNull = end < 0
+                    ? end == FieldTable.NULL || (end == FieldTable.MISSING && missingIsNull)
+                    : FieldTable.isNullMarker(block.buffer(), start, end) || (end == start && emptyIsNull);
+            if (isNull) {
+                vector.setNull(block.firstRow() + row);
+            } else {
+                block.deferredRows()[remainingCount++] = row;
+            }
+        }
+        return remainingCount;
+    }
+
+    private void writeField(int vectorRow, byte[] buffer, int start, int end) throws InvalidValueException {
+        if (end == FieldTable.MISSING) {
+            if (column.defaultValue() == null) {
+                throw new InvalidValueException("the value is missing, and the column is NOT NULL and has no DEFAULT");
+            }
+            writeDefaults(vectorRow, 1);
+        } else if (end == FieldTable.NULL || FieldTable.isNullMarker(buffer, start, end)) {
+            throw new InvalidValueException("the value is NULL, but the column is NOT NULL");
+        } else if (end < 0) {
+            int capacityBytes = -end - start + ByteMasks.BLOCK_BYTES;
+            if (unescapedBytes.length < capacityBytes) {
+                unescapedBytes = new byte[Math.max(capacityBytes, 2 * unescapedBytes.length)];
+            }
+            writeText(vectorRow, unescapedBytes, 0, tokenizer.unescapeField(start, -end, unescapedBytes));
+        } else {
+            writeText(vectorRow, buffer, start, end);
+        }
+    }
+
+    private void writeText(int vectorRow, byte[] buffer, int start, int end) throws InvalidValueException {
+        if (converter instanceof StringConverter strings) {
+            strings.setValue(vectorRow, buffer, start, end);
+            return;
+        }
+        String text = new String(buffer, start, end - start, UTF_8).strip();
+        if (!tokenizer.isBlankNull() || !(text.isEmpty() || text.equals("\\N"))) {
+            vector.setObject(vectorRow, castText(text));
+        } else if (column.nullable()) {
+            vector.setNull(vectorRow);
+        } else {
+            throw new InvalidValueException("the field is empty or NULL, but the column is NOT NULL");
+        }
+    }
+
+    private Object castText(String text) throws InvalidValueException {
+        try {
+            return caster.castValue(column.type(), text);
+        } catch (InvalidValueException exception) {
+            throw new InvalidValueException(exception.getMessage() + suggestFix(text));
+        }
+    }
+
+    private String suggestFix(String text) {
+        if (text.equalsIgnoreCase(column.name())) {
+            return "; if this line is a CSV header, set format to csv_with_names, or set skip_lines";
+        }
+        return NULL_SPELLINGS.contains(text.toLowerCase(Locale.ROOT))
+                ? "; NULL is written as \\N or an empty field in CSV, and as null in JSON"
+                : "";
+    }
+}

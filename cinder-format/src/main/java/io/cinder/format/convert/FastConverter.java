@@ -1,0 +1,9 @@
+package io.cinder.format.convert;
+
+/// Converts the common spellings of one column's values without allocation, and defers every other field.
+///
+/// Each implementation has its own copy of the row loop, so that the JIT compiles it with the conversion inlined.
+interface FastConverter {
+    /// Returns the number of rows written to [FieldBlock#deferredRows].
+    int convertFields(FieldBlock block);
+}

@@ -1,0 +1,68 @@
+package io.cinder.format.convert;
+
+import com.google.common.base.CharMatcher;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/// Says which field of a record supplies each output column.
+///
+/// @param fieldByColumn a field index or [#ABSENT] for each output column
+/// @param deleteFlagFields the fields with which a connector marks a row as a deletion
+public record FieldMapping(int fieldCount, int[] fieldByColumn, List<Integer> deleteFlagFields) {
+    public static final int ABSENT = -1;
+    /// The delete flags of the Doris and StarRocks connectors. Skipping one would load a deletion as a second row.
+    public static final List<String> DELETE_FLAG_NAMES = List.of("__doris_delete_sign__", "__op");
+
+    /// Matches fields to columns by name. Fields that name no column are skipped.
+    public static FieldMapping matchNames(List<String> fieldNames, List<Column> columns) {
+        Map<String, Integer> fieldByName = new HashMap<>();
+        for (int field = 0; field < fieldNames.size(); field++) {
+            fieldByName.merge(normalizeName(fieldNames.get(field)), field, (_, _) -> ABSENT);
+        }
+        int[] fieldByColumn = new int[columns.size()];
+        for (int index = 0; index < fieldByColumn.length; index++) {
+            String name = columns.get(index).name();
+            Integer field = fieldByName.remove(normalizeName(name));
+            if (field != null && field == ABSENT) {
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION, "The header or the columns option names column " + name + " twice");
+            }
+            fieldByColumn[index] = field == null ? ABSENT : field;
+        }
+        List<Integer> deleteFlagFields = DELETE_FLAG_NAMES.stream()
+                .map(name -> fieldByName.getOrDefault(name, ABSENT))
+                .filter(field -> field != ABSENT)
+                .toList();
+        return new FieldMapping(fieldNames.size(), fieldByColumn, deleteFlagFields);
+    }
+
+    /// Returns the form in which names are compared: without letter case and surrounding spaces.
+    public static String normalizeName(String name) {
+        return CharMatcher.whitespace().trimFrom(name).toLowerCase(Locale.ROOT);
+    }
+
+    /// Returns the columns that no field supplies.
+    public List<Column> findAbsentColumns(List<Column> columns) {
+        return IntStream.range(0, columns.size())
+                .filter(index -> fieldByColumn[index] == ABSENT)
+                .mapToObj(columns::get)
+                .toList();
+    }
+
+    /// Fails if a column that needs a value has no field. `source` names the origin of the field names.
+    public void checkRequiredColumns(List<Column> columns, ErrorCode code, String source) {
+        for (Column column : findAbsentColumns(columns)) {
+            if (!column.nullable() && column.defaultValue() == null) {
+                throw new CinderException(
+                        code,
+                        "%s lacks column %s, which is NOT NULL and has no DEFAULT".formatted(source, column.name()));
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.cinder.format.convert;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Counts rejected rows, and keeps the details of those with the lowest offsets. Not thread-safe.
+public final class RejectionLog {
+    /// Enough to show every kind of error in an input, at a few dozen KB.
+    public static final int MAX_DETAIL_COUNT = 100;
+
+    /// @param column null if the error concerns the whole row
+    /// @param value null if the value is NULL or missing
+    public record Detail(@Nullable String column, @Nullable String value, String cause) {}
+
+    private final NavigableMap<Integer, Detail> detailsByOffset = new TreeMap<>();
+    private int rowCount;
+
+    /// Counts the row at `offset`, and calls `detail` only if its result is kept.
+    public void addRow(int offset, Supplier<Detail> detail) {
+        rowCount++;
+        if (detailsByOffset.size() == MAX_DETAIL_COUNT) {
+            if (offset > detailsByOffset.lastKey()) {
+                return;
+            }
+            detailsByOffset.pollLastEntry();
+        }
+        detailsByOffset.put(offset, detail.get());
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public NavigableMap<Integer, Detail> getDetailsByOffset() {
+        return detailsByOffset;
+    }
+}

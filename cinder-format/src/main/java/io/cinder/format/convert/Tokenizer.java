@@ -1,0 +1,30 @@
+package io.cinder.format.convert;
+
+import io.cinder.format.value.InvalidValueException;
+
+/// Locates the fields of the records in a byte range, one block of rows at a time. Not thread-safe.
+public interface Tokenizer {
+    /// The input of a block and its field bounds stay in the L1 and L2 caches while each column is converted.
+    int BLOCK_BYTES = 32 * 1024;
+
+    /// Creates a tokenizer that appends rows to `table`, and reports records that cannot be rows to `rejections`.
+    interface Factory {
+        Tokenizer createTokenizer(FieldTable table, RejectionLog rejections);
+    }
+
+    FieldMapping getMapping();
+
+    /// Starts on a range of whole records.
+    void setInput(byte[] buffer, int start, int end);
+
+    boolean hasRemaining();
+
+    /// Reads records until the table is full or the range ends.
+    void readRecords() throws MalformedRecordException;
+
+    /// Decodes a field that was set as escaped into `target`, and returns its length, which is at most `end - start`.
+    int unescapeField(int start, int end, byte[] target) throws InvalidValueException;
+
+    /// Returns whether a blank field means NULL in a column that is not a string.
+    boolean isBlankNull();
+}

@@ -1,0 +1,39 @@
+package io.cinder.format.convert;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The arrays that conversion reuses from batch to batch, whatever the table. Not thread-safe.
+public final class Workspace {
+    private final FieldTable table = new FieldTable(FieldTable.BLOCK_BOUND_COUNT);
+    private final List<StringInterner> interners = new ArrayList<>();
+    private int[] deferredRows = new int[0];
+    private int[] rowOffsets = new int[0];
+
+    /// Returns the buffer offset of the record of a row in the last batch.
+    public int getRowOffset(int rowIndex) {
+        return rowOffsets[rowIndex];
+    }
+
+    FieldTable getTable() {
+        return table;
+    }
+
+    StringInterner getInterner(int index) {
+        if (index == interners.size()) {
+            interners.add(new StringInterner());
+        }
+        return interners.get(index);
+    }
+
+    int[] reserveDeferredRows(int rowCount) {
+        deferredRows = Ints.ensureCapacity(deferredRows, rowCount, rowCount);
+        return deferredRows;
+    }
+
+    int[] reserveRowOffsets(int rowCount) {
+        rowOffsets = Ints.ensureCapacity(rowOffsets, rowCount, rowCount);
+        return rowOffsets;
+    }
+}

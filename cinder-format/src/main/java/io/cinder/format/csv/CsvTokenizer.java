@@ -1,0 +1,119 @@
+package io.cinder.format.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.convert.FieldTable;
+import io.cinder.format.convert.MalformedRecordException;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.scan.ByteSearch;
+import io.cinder.format.value.Excerpts;
+
+/// Locates CSV fields: through a delimiter index where a block is regular, and otherwise with a [CsvCursor].
+final class CsvTokenizer implements Tokenizer {
+    /// A smaller range, such as one message, is appended to the rows before it instead of becoming its own block.
+    private static final int MIN_INDEXED_BYTES = 1_024;
+
+    private final CsvSyntax syntax;
+    private final CsvLayout layout;
+    private final FieldTable table;
+    private final RejectionLog rejections;
+    private final CsvCursor cursor;
+    private final DelimiterIndexer indexer;
+    private byte[] buffer = new byte[0];
+    private int limit;
+
+    CsvTokenizer(CsvLayout layout, FieldTable table, RejectionLog rejections) {
+        this.syntax = layout.syntax();
+        this.table = table;
+        this.rejections = rejections;
+        this.layout = layout;
+        this.cursor = new CsvCursor(syntax);
+        this.indexer = new DelimiterIndexer(syntax);
+    }
+
+    @Override
+    public FieldMapping getMapping() {
+        return layout.mapping();
+    }
+
+    @Override
+    public void setInput(byte[] buffer, int start, int end) {
+        this.buffer = buffer;
+        limit = end;
+        cursor.setInput(buffer, start, end);
+    }
+
+    @Override
+    public boolean hasRemaining() {
+        return cursor.getPosition() < limit;
+    }
+
+    @Override
+    public void readRecords() throws MalformedRecordException {
+        int start = cursor.getPosition();
+        if (table.getRowCount() == 0
+                && limit - start >= MIN_INDEXED_BYTES
+                && syntax.isMaskable()
+                && !syntax.trimDoubleQuotes()) {
+            int blockEnd =
+                    ByteSearch.findLast(buffer, start, Math.min(start + BLOCK_BYTES, limit), syntax.lineDelimiter()[0])
+                            + 1;
+            if (blockEnd > start && indexer.indexBlock(buffer, start, blockEnd, layout, table)) {
+                cursor.setInput(buffer, blockEnd, limit);
+            }
+        }
+        while (hasRemaining() && !table.isFull()) {
+            readRecord();
+        }
+    }
+
+    @Override
+    public int unescapeField(int start, int end, byte[] target) {
+        return cursor.unescapeField(start, end, target);
+    }
+
+    @Override
+    public boolean isBlankNull() {
+        return true;
+    }
+
+    private void readRecord() throws MalformedRecordException {
+        int start = cursor.getPosition();
+        int maxFieldCount = layout.mapping().fieldCount();
+        int fieldCount = 0;
+        CsvCursor.Terminator terminator;
+        do {
+            terminator = cursor.readField();
+            if (fieldCount < maxFieldCount) {
+                table.setField(fieldCount, cursor.getFieldStart(), cursor.getEncodedFieldEnd());
+            }
+            fieldCount++;
+        } while (terminator == CsvCursor.Terminator.SEPARATOR);
+
+        // A stray quote can enclose many lines, so counting it as one rejected row would drop rows unreported.
+        MalformedRecordException quoteError = cursor.getQuoteError();
+        if (quoteError != null) {
+            throw quoteError;
+        }
+        if (layout.acceptsFieldCount(fieldCount)) {
+            table.clearFields(fieldCount);
+            table.addRow(start);
+        } else {
+            int delimiterLength = terminator == CsvCursor.Terminator.LINE_DELIMITER ? syntax.lineDelimiter().length : 0;
+            rejectUnlessBlank(start, cursor.getPosition() - delimiterLength, fieldCount);
+        }
+    }
+
+    private void rejectUnlessBlank(int start, int end, int fieldCount) {
+        if (fieldCount == 1 && ByteSearch.skipWhitespace(buffer, start, end) == end) {
+            return;
+        }
+        rejections.addRow(start, () -> {
+            String line = new String(buffer, start, end - start, UTF_8);
+            String cause = CsvDiagnosis.describeFieldCount(syntax, line, layout.getRequiredFieldCount(), fieldCount);
+            return new RejectionLog.Detail(null, Excerpts.formatText(line), cause);
+        });
+    }
+}

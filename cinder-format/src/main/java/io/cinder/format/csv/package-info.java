@@ -1,0 +1,5 @@
+/// Finds the records and fields of delimited text.
+@NullMarked
+package io.cinder.format.csv;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,200 @@
+package io.cinder.format.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.format.convert.FieldTable;
+import io.cinder.format.convert.MalformedRecordException;
+import io.cinder.format.scan.ByteSearch;
+import io.cinder.format.scan.Words;
+import io.cinder.format.value.InvalidValueException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// Validates one JSON value (RFC 8259), and sets the fields that a [PathTree] selects in the next row of a table.
+///
+/// Producers write their keys in a constant order, so each [MemberPrefix] predicts the next. After a wrong prediction
+/// the prefix is parsed and found in a cache by its bytes. Not thread-safe.
+final class JsonScanner {
+    /// Far deeper than real records, and shallow enough for recursion on a small thread stack.
+    static final int MAX_DEPTH = 128;
+
+    /// Holds the prefixes of a few hundred keys with few collisions.
+    private static final int CACHE_BITS = 11;
+    private static final int CACHE_PROBE_COUNT = 4;
+    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+    private static final byte[] NULL = "null".getBytes(UTF_8);
+    private static final byte[] TRUE = "true".getBytes(UTF_8);
+    private static final byte[] FALSE = "false".getBytes(UTF_8);
+
+    private final MemberPrefix root;
+    private final FieldTable table;
+    private final @Nullable MemberPrefix[] cache = new MemberPrefix[(1 << CACHE_BITS) + CACHE_PROBE_COUNT];
+    private byte[] buffer = new byte[0];
+    private int limit;
+    private int matchCount;
+    private int duplicateOffset;
+
+    JsonScanner(PathTree tree, FieldTable table) {
+        this.root = MemberPrefix.createRoot(tree);
+        this.table = table;
+    }
+
+    void setInput(byte[] buffer, int limit) {
+        this.buffer = buffer;
+        this.limit = limit;
+    }
+
+    /// Scans the value at `start`, and returns its end.
+    int scanRecord(int start) throws MalformedRecordException {
+        table.clearFields(0);
+        matchCount = 0;
+        duplicateOffset = ByteSearch.NOT_FOUND;
+        return scanValue(start, root.child, root, 0);
+    }
+
+    /// Returns the number of fields that the last record set.
+    int getMatchCount() {
+        return matchCount;
+    }
+
+    /// Returns the offset of a member in the last record that set a field again, or [ByteSearch#NOT_FOUND].
+    int getDuplicateOffset() {
+        return duplicateOffset;
+    }
+
+    private int scanValue(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {
+        byte first = peekByte(start);
+        if (first == '"') {
+            int encodedEnd = JsonStrings.findEnd(buffer, start + 1, limit);
+            setFields(node, start - owner.length, start + 1, encodedEnd);
+            return Math.abs(encodedEnd) + 1;
+        }
+        int end =
+                first <= '9' ? ByteSearch.skipNumber(buffer, start, limit) : scanOtherValue(start, node, owner, depth);
+        if (end == ByteSearch.NOT_FOUND) {
+            throw createError(start, "a value");
+        }
+        setFields(node, start - owner.length, start, first == 'n' ? FieldTable.NULL : end);
+        return end;
+    }
+
+    private int scanOtherValue(int start, PathTree node, MemberPrefix owner, int depth)
+            throws MalformedRecordException {
+        byte first = buffer[start];
+        if (first != '{' && first != '[') {
+            byte[] literal = first == 'n' ? NULL : first == 't' ? TRUE : FALSE;
+            return ByteSearch.startsWith(buffer, start, limit, literal) ? start + literal.length : ByteSearch.NOT_FOUND;
+        }
+        if (depth == MAX_DEPTH) {
+            throw new MalformedRecordException(start, "the JSON nesting depth exceeds the limit of " + MAX_DEPTH);
+        }
+        return first == '{' ? scanObject(start, node, owner, depth + 1) : scanArray(start, node, owner, depth + 1);
+    }
+
+    private void setFields(PathTree node, int memberStart, int start, int encodedEnd) {
+        for (int field : node.getFields()) {
+            if (table.isFieldSet(field)) {
+                duplicateOffset = memberStart + 1;
+            }
+            table.setField(field, start, encodedEnd);
+            matchCount++;
+        }
+    }
+
+    private int scanObject(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {
+        int position = start;
+        MemberPrefix previous = null;
+        MemberPrefix prefix = owner.firstNested != null && owner.firstNested.parent == node ? owner.firstNested : null;
+        while (true) {
+            if (prefix == null
+                    || !prefix.matchesInput(buffer, position, limit)
+                    || buffer[position + prefix.length] <= ' ') {
+                int next = skipWhitespace(previous == null ? position + 1 : position);
+                if (peekByte(next) == '}') {
+                    return next + 1;
+                }
+                if (previous == null) {
+                    prefix = parsePrefix(position, next, node);
+                    owner.firstNested = prefix;
+                } else {
+                    prefix = parsePrefix(position, skipToken(next, ',', "',' or '}'"), node);
+                    previous.successor = prefix;
+                }
+            }
+            position = scanValue(position + prefix.length, prefix.child, prefix, depth);
+            previous = prefix;
+            prefix = prefix.successor;
+        }
+    }
+
+    private int scanArray(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {
+        int position = skipWhitespace(start + 1);
+        for (int index = 0; peekByte(position) != ']'; index++) {
+            int elementStart = index == 0 ? position : skipToken(position, ',', "',' or ']'");
+            position = skipWhitespace(scanValue(elementStart, node.findChild(index), owner, depth));
+        }
+        return position + 1;
+    }
+
+    private MemberPrefix parsePrefix(int start, int keyQuote, PathTree node) throws MalformedRecordException {
+        if (peekByte(keyQuote) != '"') {
+            throw createError(keyQuote, "a key in double quotes");
+        }
+        int keyEnd = Math.abs(JsonStrings.findEnd(buffer, keyQuote + 1, limit));
+        int end = skipToken(skipWhitespace(keyEnd + 1), ':', "':'");
+        int firstSlot = hashPrefix(start, end);
+        int slot = firstSlot;
+        for (MemberPrefix cached = cache[slot]; cached != null; cached = cache[++slot]) {
+            if (cached.parent == node && cached.length == end - start && cached.matchesInput(buffer, start, limit)) {
+                return cached;
+            }
+            if (slot == firstSlot + CACHE_PROBE_COUNT) {
+                break;
+            }
+        }
+        MemberPrefix prefix =
+                new MemberPrefix(node, findChild(node, keyQuote + 1, keyEnd), Arrays.copyOfRange(buffer, start, end));
+        cache[slot] = prefix;
+        return prefix;
+    }
+
+    private int hashPrefix(int start, int end) {
+        long hash = 0;
+        int position = start;
+        for (; position + Long.BYTES < end; position += Long.BYTES) {
+            hash = Long.rotateLeft((hash ^ Words.readWord(buffer, position)) * HASH_MULTIPLIER, 29);
+        }
+        long lastWord = Words.readWord(buffer, position) & (-1L >>> (Long.SIZE - 8 * (end - position)));
+        return (int) (((hash ^ lastWord) * HASH_MULTIPLIER) >>> (Long.SIZE - CACHE_BITS));
+    }
+
+    private PathTree findChild(PathTree node, int keyStart, int keyEnd) throws MalformedRecordException {
+        byte[] key = new byte[keyEnd - keyStart + Long.BYTES];
+        try {
+            return node.findChild(new String(key, 0, JsonStrings.unescapeText(buffer, keyStart, keyEnd, key), UTF_8));
+        } catch (InvalidValueException exception) {
+            throw new MalformedRecordException(keyStart, "malformed JSON key: " + exception.getMessage());
+        }
+    }
+
+    /// Skips `token` and the whitespace after it.
+    private int skipToken(int position, char token, String expected) throws MalformedRecordException {
+        if (peekByte(position) != token) {
+            throw createError(position, expected);
+        }
+        return skipWhitespace(position + 1);
+    }
+
+    private int skipWhitespace(int position) {
+        return ByteSearch.skipWhitespace(buffer, position, limit);
+    }
+
+    private byte peekByte(int position) {
+        return position < limit ? buffer[position] : 0;
+    }
+
+    private MalformedRecordException createError(int position, String expected) {
+        return new MalformedRecordException(
+                position, "malformed JSON: expected " + expected + (position < limit ? "" : ", but the input ends"));
+    }
+}

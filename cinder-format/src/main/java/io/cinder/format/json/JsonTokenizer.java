@@ -1,0 +1,159 @@
+package io.cinder.format.json;
+
+import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.convert.FieldTable;
+import io.cinder.format.convert.MalformedRecordException;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.scan.ByteSearch;
+import io.cinder.format.value.Excerpts;
+import io.cinder.format.value.InvalidValueException;
+import org.jspecify.annotations.Nullable;
+
+/// Locates the fields of the objects in a sequence of JSON objects and arrays of objects.
+public final class JsonTokenizer implements Tokenizer {
+    private final FieldMapping mapping;
+    private final FieldTable table;
+    private final RejectionLog rejections;
+    private final boolean startsInArray;
+    private final boolean endsInArray;
+    private final RecordSequence records;
+    private final JsonScanner rowScanner;
+    private final @Nullable RootSelector rootSelector;
+    /// The rows under the `json_root` of the current record.
+    private final RecordSequence rootRows;
+
+    private byte[] buffer = new byte[0];
+    private int inputStart;
+    private int limit;
+    private boolean finished;
+
+    private record RootSelector(JsonScanner scanner, FieldTable table) {}
+
+    /// The flags say whether each range starts and ends after an element of an array of records.
+    public JsonTokenizer(
+            JsonLayout layout, boolean startsInArray, boolean endsInArray, FieldTable table, RejectionLog rejections) {
+        this.mapping = layout.mapping();
+        this.table = table;
+        this.rejections = rejections;
+        this.startsInArray = startsInArray;
+        this.endsInArray = endsInArray;
+        records = new RecordSequence(layout.lineDelimiter());
+        rootRows = new RecordSequence(layout.lineDelimiter());
+        rowScanner = new JsonScanner(layout.fields(), table);
+        if (layout.root() == null) {
+            rootSelector = null;
+        } else {
+            FieldTable rootTable = new FieldTable(0);
+            rootTable.clear(1);
+            rootSelector = new RootSelector(new JsonScanner(layout.root(), rootTable), rootTable);
+        }
+    }
+
+    @Override
+    public FieldMapping getMapping() {
+        return mapping;
+    }
+
+    @Override
+    public void setInput(byte[] buffer, int start, int end) {
+        this.buffer = buffer;
+        inputStart = start;
+        limit = end;
+        finished = false;
+        records.setInput(buffer, start, end, startsInArray);
+        rootRows.setInput(buffer, start, start, false);
+        rowScanner.setInput(buffer, end);
+    }
+
+    @Override
+    public boolean hasRemaining() {
+        return !finished;
+    }
+
+    @Override
+    public void readRecords() throws MalformedRecordException {
+        while (!finished && !table.isFull()) {
+            int rowStart = rootSelector == null ? ByteSearch.NOT_FOUND : rootRows.findNextRecord();
+            if (rowStart == ByteSearch.NOT_FOUND) {
+                readRecord();
+            } else {
+                rootRows.finishRecord(readRow(rowStart));
+            }
+        }
+    }
+
+    @Override
+    public int unescapeField(int start, int end, byte[] target) throws InvalidValueException {
+        return JsonStrings.unescapeText(buffer, start, end, target);
+    }
+
+    @Override
+    public boolean isBlankNull() {
+        return false;
+    }
+
+    private void readRecord() throws MalformedRecordException {
+        int start = records.findNextRecord();
+        if (start == ByteSearch.NOT_FOUND) {
+            if (records.isInArray() != endsInArray) {
+                throw new MalformedRecordException(limit, "malformed JSON: the array of records has no closing ']'");
+            }
+            finished = true;
+            return;
+        }
+        try {
+            records.finishRecord(rootSelector == null ? readRow(start) : selectRoot(rootSelector, start));
+        } catch (MalformedRecordException exception) {
+            int lineEnd = records.isInArray()
+                    ? ByteSearch.NOT_FOUND
+                    : JsonBoundaries.findSingleRecordLineEnd(buffer, inputStart, start, limit);
+            if (lineEnd == ByteSearch.NOT_FOUND) {
+                throw exception;
+            }
+            rejectRecord(
+                    start,
+                    lineEnd,
+                    exception.getOffset() < lineEnd
+                            ? exception.getMessage() + " at byte " + (exception.getOffset() - start + 1)
+                                    + " of the record"
+                            : "malformed JSON: the line ends inside the record");
+            records.finishRecord(lineEnd);
+        }
+    }
+
+    private int selectRoot(RootSelector selector, int start) throws MalformedRecordException {
+        selector.scanner().setInput(buffer, limit);
+        int end = selector.scanner().scanRecord(start);
+        int rootStart = selector.table().getBounds()[0] + 1;
+        int rootEnd = selector.table().getBounds()[1];
+        if (rootEnd > 0 && buffer[rootStart - 1] != '"' && (buffer[rootStart] == '{' || buffer[rootStart] == '[')) {
+            rootRows.setInput(buffer, rootStart, rootEnd, false);
+        } else {
+            rejectRecord(start, end, "json_root selects no object or array in this record");
+        }
+        return end;
+    }
+
+    private int readRow(int start) throws MalformedRecordException {
+        int end = rowScanner.scanRecord(start);
+        int duplicateOffset = rowScanner.getDuplicateOffset();
+        if (rowScanner.getMatchCount() == 0) {
+            rejectRecord(
+                    start,
+                    end,
+                    buffer[start] == '{'
+                            ? "no key of the JSON object matches a column; set json_root if the rows are nested, or jsonpaths if the keys have other names"
+                            : "expected a JSON object");
+        } else if (duplicateOffset != ByteSearch.NOT_FOUND) {
+            rejectRecord(duplicateOffset, end, "the JSON object has a duplicate key for one column");
+        } else {
+            table.addRow(start);
+        }
+        return end;
+    }
+
+    private void rejectRecord(int start, int end, String cause) {
+        rejections.addRow(start, () -> new RejectionLog.Detail(null, Excerpts.formatBytes(buffer, start, end), cause));
+    }
+}

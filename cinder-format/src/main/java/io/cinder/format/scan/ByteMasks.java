@@ -1,0 +1,61 @@
+package io.cinder.format.scan;
+
+/// Masks with one bit for each byte of a 64-byte block. Bit 0 is the first byte.
+public final class ByteMasks {
+    public static final int BLOCK_BYTES = Long.SIZE;
+
+    private static final int POSITION_GROUP_SIZE = 12;
+    private static final boolean HAS_VECTOR_API =
+            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+    /// Multiplication by this value moves the high bit of each byte into the top byte.
+    private static final long GATHER_HIGH_BITS = 0x0002_0408_1020_4081L;
+
+    private ByteMasks() {}
+
+    /// Marks the bytes that equal `value` in the block at `offset`.
+    public static long matchByte(byte[] buffer, int offset, byte value) {
+        return HAS_VECTOR_API ? VectorMatcher.matchByte(buffer, offset, value) : matchByWords(buffer, offset, value);
+    }
+
+    static long matchByWords(byte[] buffer, int offset, byte value) {
+        long pattern = Words.broadcastByte(value);
+        long mask = 0;
+        for (int index = 0; index < BLOCK_BYTES; index += Long.BYTES) {
+            long difference = Words.readWord(buffer, offset + index) ^ pattern;
+            long nonZero = ((difference & ~Words.HIGH_BITS) + ~Words.HIGH_BITS) | difference;
+            mask |= (((~nonZero & Words.HIGH_BITS) * GATHER_HIGH_BITS) >>> 56) << index;
+        }
+        return mask;
+    }
+
+    /// Marks the bytes before `end` in the block at `offset`.
+    public static long maskRange(int offset, int end) {
+        return end - offset >= BLOCK_BYTES ? -1L : (1L << (end - offset)) - 1;
+    }
+
+    /// Appends the buffer offsets of the marked bytes to the first `count` elements of `positions`, and returns the new
+    /// count. It writes in groups of 12, beyond that count too, because a loop per bit would mispredict its exit.
+    public static int appendPositions(long mask, int offset, int[] positions, int count) {
+        int newCount = count + Long.bitCount(mask);
+        int index = count;
+        while (mask != 0) {
+            for (int step = 0; step < POSITION_GROUP_SIZE; step++) {
+                positions[index + step] = offset + Long.numberOfTrailingZeros(mask);
+                mask &= mask - 1;
+            }
+            index += POSITION_GROUP_SIZE;
+        }
+        return newCount;
+    }
+
+    /// Sets each bit to the parity of the bits up to and including it. For a mask of quotes, the result marks each
+    /// opening quote and the bytes between it and its closing quote.
+    public static long computePrefixParity(long mask) {
+        mask ^= mask << 1;
+        mask ^= mask << 2;
+        mask ^= mask << 4;
+        mask ^= mask << 8;
+        mask ^= mask << 16;
+        return mask ^ (mask << 32);
+    }
+}

@@ -1,0 +1,48 @@
+package io.cinder.format.scan;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/// Operations on 8 bytes in a little-endian `long` (SWAR). A match sets the high bit of the matching byte.
+public final class Words {
+    public static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    public static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+    public static final long ZERO_DIGITS = '0' * LOW_BITS;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Words() {}
+
+    public static long readWord(byte[] buffer, int offset) {
+        return (long) LONGS.get(buffer, offset);
+    }
+
+    public static void writeWord(byte[] buffer, int offset, long word) {
+        LONGS.set(buffer, offset, word);
+    }
+
+    public static long broadcastByte(int value) {
+        return (value & 0xFF) * LOW_BITS;
+    }
+
+    /// Matches the bytes that equal those of `pattern`. Only the lowest match is exact.
+    public static long matchFirst(long word, long pattern) {
+        return matchFirstBelow(word ^ pattern, 1);
+    }
+
+    /// Matches the bytes below `bound`, which is at most 128. Only the lowest match is exact.
+    public static long matchFirstBelow(long word, int bound) {
+        return (word - bound * LOW_BITS) & ~word & HIGH_BITS;
+    }
+
+    /// Matches the bytes above 9 in a word of text XOR [#ZERO_DIGITS]. Only the lowest match is exact.
+    public static long matchNonDigits(long digits) {
+        return ((digits + 0x76 * LOW_BITS) | digits) & HIGH_BITS;
+    }
+
+    /// Returns the byte index of the lowest match, or 8 if there is none.
+    public static int getFirstIndex(long matches) {
+        return Long.numberOfTrailingZeros(matches) >>> 3;
+    }
+}

@@ -1,0 +1,242 @@
+package io.cinder.format;
+
+import static io.cinder.format.ParsedInput.createColumns;
+import static io.cinder.format.ParsedInput.createPlan;
+import static io.cinder.format.ParsedInput.parse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvTest {
+    private static final List<Column> COLUMNS = createColumns(DataType.INT, DataType.STRING);
+    private static final List<Column> STRINGS = createColumns(DataType.STRING, DataType.STRING, DataType.STRING);
+
+    @Test
+    void agreesWithFastCsvAtAnyChunkSize() throws IOException {
+        for (int seed = 0; seed < 150; seed++) {
+            Random random = new Random(seed);
+            String input = generateCsv(random, seed % 25 == 0 ? 4_000 : 150);
+            List<CsvRecord> expected;
+            try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(input)) {
+                expected = reader.stream().toList();
+            }
+            for (int stepBytes : new int[] {1 + random.nextInt(200), 3_000, Integer.MAX_VALUE}) {
+                ParsedInput parsed = parse(createPlan(STRINGS), input.getBytes(UTF_8), stepBytes);
+                assertThat(parsed.getValidRows())
+                        .as("seed=%d", seed)
+                        .isEqualTo(expected.stream().map(CsvRecord::getFields).toList());
+                assertThat(parsed.rowLines())
+                        .as("seed=%d", seed)
+                        .isEqualTo(expected.stream()
+                                .map(CsvRecord::getStartingLineNumber)
+                                .toList());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "enclose=\"",
+                "enclose=none",
+                "escape=\\",
+                "trim_space=true",
+                "line_delimiter=aa",
+                "column_separator=,,",
+                "skip_lines=2"
+            })
+    void givesTheSameResultForArbitraryTextWhereverItIsCut(String option) {
+        InputPlan plan = createPlan(STRINGS.subList(0, 2), option);
+        for (int seed = 0; seed < 600; seed++) {
+            Random random = new Random(seed);
+            String input = RandomText.joinTokens(
+                            random,
+                            120,
+                            "a",
+                            "a",
+                            "b",
+                            " ",
+                            ",",
+                            ",",
+                            "\n",
+                            "\r\n",
+                            "\r",
+                            "\\",
+                            "b\"",
+                            ",\"b\n\",",
+                            seed % 2 == 0 ? "\"" : "b")
+                    + "\na,b";
+            ParsedInput expected = parse(plan, input);
+            ParsedInput actual = parse(plan, input.getBytes(UTF_8), 1 + random.nextInt(90));
+            assertThat(actual.rows()).as("seed=%d", seed).isEqualTo(expected.rows());
+            assertThat(actual.rejectedRows()).as("seed=%d", seed).isEqualTo(expected.rejectedRows());
+            assertThat(actual.fatalError() == null).as("seed=%d", seed).isEqualTo(expected.fatalError() == null);
+        }
+    }
+
+    @Test
+    void readsTheCsvSpectrumFiles() throws IOException {
+        for (Path file : TestData.listFiles("csv-spectrum/csvs", ".csv")) {
+            JsonNode expected = new ObjectMapper()
+                    .readTree(file.resolveSibling(
+                                    "../json/" + file.getFileName().toString().replace(".csv", ".json"))
+                            .toFile());
+            List<Column> columns = expected.get(0)
+                    .propertyStream()
+                    .map(entry -> new Column(0, entry.getKey(), DataType.STRING, false))
+                    .toList();
+            assertThat(parse(createPlan(columns, "format=csv_with_names"), Files.readAllBytes(file), 3)
+                            .getValidRows())
+                    .as("%s", file)
+                    .isEqualTo(expected.valueStream()
+                            .map(row -> row.valueStream().map(JsonNode::asText).toList())
+                            .toList());
+        }
+    }
+
+    @Test
+    void distinguishesNullFromEmptyAndQuotedText() {
+        assertThat(readRows("\ufeff1,\\N\r\n\r\n,\n  \n\\N,\"\\N\"")).isEqualTo("[[1, null], [null, ], [null, \\N]]");
+        assertThat(parse(createPlan(createColumns(DataType.INT)), "1\n\n2\n").getValidRows())
+                .hasToString("[[1], [null], [2]]");
+    }
+
+    @Test
+    void appliesSyntaxOptions() {
+        assertThat(readRows("1||a|b\u0002\u00032||c", "column_separator=||", "row_delimiter=\\x0203"))
+                .isEqualTo("[[1, a|b], [2, c]]");
+        assertThat(readRows("1|a|\n2|b|\n", "column_separator=|", "line_delimiter=|\\n"))
+                .isEqualTo("[[1, a], [2, b]]");
+        assertThat(readRows("1,'a\\'b,''c'\n2,d\\,e\\f\n3,\\N", "enclose='", "escape=\\"))
+                .isEqualTo("[[1, a'b,'c], [2, d,e\\f], [3, null]]");
+        assertThat(readRows(" 1 , \" a \" \n2,  b ", "trim_space=true")).isEqualTo("[[1,  a ], [2, b]]");
+        assertThat(readRows("\"1\"\t\"a\"b\"", "column_separator=\\t", "trim_double_quotes=true"))
+                .isEqualTo("[[1, a\"b]]");
+        assertThat(readRows("a,skipped,1", "columns=`C1`, ignored, c0")).isEqualTo("[[1, a]]");
+        assertThat(readRows("\"Title\n\n C1 ,c0\nSTRING,INT\na,1", "skip_lines=1", "format=csv_with_names_and_types"))
+                .isEqualTo("[[1, a]]");
+    }
+
+    @Test
+    void fillsAbsentColumnsWithDefaults() {
+        List<Column> columns = List.of(
+                new Column(0, "id", DataType.INT, false),
+                new Column(1, "tag", DataType.STRING, false, "none"),
+                new Column(2, "total", DataType.ofDecimal(30, 1), true, "-1.5"),
+                new Column(3, "day", DataType.DATE, true));
+        assertThat(parse(createPlan(columns, "columns=id"), "1\n2").getValidRows())
+                .hasToString("[[1, none, -1.5, null], [2, none, -1.5, null]]");
+        assertThat(parse(createPlan(columns, "columns=id,tag"), "1,\\N").formatOnlyRejection())
+                .contains("column tag", "NOT NULL");
+        assertThatThrownBy(() -> createPlan(columns, "columns=tag")).hasMessageContaining("lacks column id");
+    }
+
+    @Test
+    void countsEveryRejectedRowAndDetailsTheFirstHundred() {
+        ParsedInput parsed = parse(createPlan(COLUMNS), "1,a\nx,b\n2\n".repeat(5_000));
+        assertThat(parsed.rows()).hasSize(5_000).containsOnly(List.of(1L, "a"));
+        assertThat(parsed.rowLines().getLast()).isEqualTo(14_998);
+        assertThat(parsed.rejectedRowCount()).isEqualTo(10_000);
+        assertThat(parsed.rejectedRows())
+                .extracting(RejectedRow::line)
+                .hasSize(100)
+                .startsWith(2L, 3L, 5L)
+                .endsWith(150L);
+    }
+
+    @Test
+    void namesTheOptionThatReadsTheInput() {
+        InputPlan plan = createPlan(COLUMNS);
+        assertThat(parse(plan, "1\ta").formatOnlyRejection())
+                .contains("column_separator ','", "likely separator is '\\t'");
+        assertThat(parse(plan, "c0,c1\n1,a").formatOnlyRejection()).contains("csv_with_names");
+        assertThat(parse(plan, "1,a\r2,b\r").formatOnlyRejection()).contains("line_delimiter");
+        assertThat(parse(plan, new byte[] {'1', ',', (byte) 0xE9}, 9).formatOnlyRejection())
+                .contains("set encoding");
+        assertThatThrownBy(() -> parse(plan, new byte[] {-1, -2, '1', 0}, 9))
+                .hasMessageContaining("set encoding to UTF-16");
+    }
+
+    @Test
+    void refusesHeadersThatWouldLoseOrSwapValues() {
+        assertThatThrownBy(() -> readRows("c0,cl\n1,a", "format=csv_with_names"))
+                .hasMessageContaining("unknown fields ['cl']");
+        assertThatThrownBy(() -> readRows("c0;c1\n1;a", "format=csv_with_names"))
+                .hasMessageContaining("likely separator is ';'");
+        assertThatThrownBy(() -> readRows("c0,C0,c1\n1,2,a", "format=csv_with_names"))
+                .hasMessageContaining("twice");
+        assertThatThrownBy(() -> readRows("c1,c0\n1,2", "format=csv_with_names", "columns=c0,c1"))
+                .hasMessageContaining("order of the input");
+        assertThatThrownBy(() -> readRows("c0,c1\r1,a\r", "skip_lines=1")).hasMessageContaining("line_delimiter");
+    }
+
+    @Test
+    void failsTheInputAtAMalformedOrUndeclaredQuote() {
+        assertThat(parse(createPlan(COLUMNS), "1,a\n2,\"b\n3,c").fatalError().formatMessage())
+                .contains("line 2", "closing quote is missing");
+        assertThat(parse(createPlan(COLUMNS), "1,\"a\"b").fatalError().cause()).contains("malformed quoted field");
+        assertThat(parse(createPlan(COLUMNS, "column_separator=\\t"), "1\t\"a\"")
+                        .fatalError()
+                        .cause())
+                .contains("set enclose");
+        assertThat(parse(createStreamLoadPlan("column_separator=,"), "1,\"a\"")
+                        .fatalError()
+                        .cause())
+                .contains("set enclose");
+        assertThat(parse(createStreamLoadPlan(), "1\t\"a\"").getValidRows()).hasToString("[[1, \"a\"]]");
+    }
+
+    @Test
+    void acceptsAnOptionalDeleteFlagAndRejectsDeletions() {
+        ParsedInput parsed =
+                parse(createStreamLoadPlan("hidden_columns=__DORIS_DELETE_SIGN__"), "1\ta\n2\tb\t0\n3\tc\t1");
+        assertThat(parsed.rows()).hasToString("[[1, a], [2, b]]");
+        assertThat(parsed.formatOnlyRejection()).contains("line 3", "deletes are not supported");
+    }
+
+    /// Returns valid CSV with three columns. Quoted fields are absent, rare or common, depending on the seed.
+    static String generateCsv(Random random, int rowCount) {
+        int quotedPerThousand = new int[] {0, 1, 400}[random.nextInt(3)];
+        String lineEnding = RandomText.pickOne(random, "\n", "\r\n");
+        StringBuilder text = new StringBuilder();
+        for (int field = 1; field <= 3 * rowCount; field++) {
+            if (random.nextInt(1_000) >= quotedPerThousand) {
+                text.append(RandomText.joinTokens(random, 9, "a", "b", " ", "\u00e9", "0123456"));
+            } else if (random.nextInt(5) == 0) {
+                text.append(RandomText.pickOne(random, "5\" disk", "a\"\"", "b\""));
+            } else {
+                text.append('"')
+                        .append(RandomText.joinTokens(random, 12, "a", ",", "\n", "\r\n", "\"\"", "\ud83d\ude00"))
+                        .append('"');
+            }
+            text.append(field % 3 == 0 ? lineEnding : ",");
+        }
+        return text.substring(0, text.length() - (random.nextBoolean() ? lineEnding.length() : 0));
+    }
+
+    private static InputPlan createStreamLoadPlan(String... options) {
+        return InputPlan.create(ParsedInput.parseOptions(InputDialect.STREAM_LOAD, options), COLUMNS, ZoneOffset.UTC);
+    }
+
+    private static String readRows(String input, String... options) {
+        return parse(createPlan(COLUMNS, options), input.getBytes(UTF_8), 1)
+                .getValidRows()
+                .toString();
+    }
+}
