@@ -1,0 +1,37 @@
+package io.cinder.load.pipeline;
+
+import io.cinder.core.runtime.Environment;
+import io.cinder.format.InputOptions;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/// Creates pipelines that share one node's budgets and scratch memory. It belongs to the event loop.
+public final class PipelineFactory {
+    private final PipelineContext context;
+
+    public PipelineFactory(Environment environment, PipelineConfig config, PrometheusRegistry registry) {
+        var memoryBudget = new MemoryBudget(config.memoryBudgetBytes());
+        var streamBudget = new StreamBudget(environment.scheduler(), config.memoryBudgetBytes() / 2);
+        context = new PipelineContext(
+                environment.scheduler(),
+                environment.workers(),
+                config,
+                memoryBudget,
+                streamBudget,
+                new ConcurrentLinkedDeque<>());
+        GaugeWithCallback.builder()
+                .name("cinder_load_memory_bytes")
+                .help("The used part of the memory budget of loads")
+                .callback(gauge -> gauge.call((double) memoryBudget.getUsedBytes()))
+                .register(registry);
+    }
+
+    public LoadPipeline createPipeline(InputQueue input, InputOptions options) {
+        return new LoadPipeline(context, input, options);
+    }
+
+    public long getUsedMemoryBytes() {
+        return context.memoryBudget().getUsedBytes();
+    }
+}

@@ -1,0 +1,71 @@
+package io.cinder.load.pipeline;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.ParseResult;
+import io.cinder.format.RejectedRow;
+import io.cinder.protocol.transaction.LoadCounters;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Counts the rows of one input, in input order, and applies its tolerance for invalid rows. Not thread-safe.
+public final class RowTally {
+    /// Enough to show a pattern, and small enough for every response.
+    private static final int MAX_REPORTED_ROW_COUNT = 10;
+
+    private final double maxFilterRatio;
+    private final List<RejectedRow> rejectedRows = new ArrayList<>();
+    private long lineCount;
+    private long validRowCount;
+    private long rejectedRowCount;
+
+    public RowTally(double maxFilterRatio) {
+        this.maxFilterRatio = maxFilterRatio;
+    }
+
+    /// Adds the next chunk, and throws if the load must fail whatever follows.
+    public void addChunk(ParseResult result, int rowCount) {
+        for (RejectedRow row : result.rejectedRows()) {
+            if (rejectedRows.size() < MAX_REPORTED_ROW_COUNT) {
+                rejectedRows.add(row.addLineOffset(lineCount));
+            }
+        }
+        validRowCount += rowCount;
+        rejectedRowCount += result.rejectedRowCount();
+        if (maxFilterRatio == 0) {
+            checkFilterRatio();
+        }
+        RejectedRow fatalError = result.fatalError();
+        if (fatalError != null) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    fatalError.addLineOffset(lineCount).formatMessage());
+        }
+        lineCount += result.lineCount();
+    }
+
+    /// Throws if more of the rows so far are invalid than the ratio allows.
+    public void checkFilterRatio() {
+        long totalRowCount = validRowCount + rejectedRowCount;
+        if (rejectedRowCount > 0 && (double) rejectedRowCount / (double) totalRowCount > maxFilterRatio) {
+            // The StarRocks connectors stop retrying when they find the words "too many filtered rows".
+            throw new CinderException(
+                    ErrorCode.INVALID_ROW,
+                    "%s (too many filtered rows: %d of the %d rows read, with max_filter_ratio=%s)"
+                            .formatted(
+                                    rejectedRows.getFirst().formatMessage(),
+                                    rejectedRowCount,
+                                    totalRowCount,
+                                    maxFilterRatio));
+        }
+    }
+
+    public LoadCounters getCounters(long inputBytes) {
+        return new LoadCounters(validRowCount, rejectedRowCount, 0, inputBytes);
+    }
+
+    /// Returns the first rejected rows, with their lines in the whole input.
+    public List<RejectedRow> getRejectedRows() {
+        return List.copyOf(rejectedRows);
+    }
+}

@@ -1,0 +1,57 @@
+package io.cinder.load.push;
+
+import io.cinder.core.id.TransactionId;
+import io.cinder.load.pipeline.InputQueue;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.transaction.BeginTransaction.Attempt;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Tells which attempts at a label have their whole body and a live loader. It belongs to the event loop.
+///
+/// Loaders ask each other directly, so the common push, which has no competitor, pays nothing for it.
+final class AttemptTracker {
+    private final NodeContext node;
+    private final Duration probeTimeout;
+    private final Map<TransactionId, InputQueue> localBodies = new HashMap<>();
+
+    AttemptTracker(NodeContext node, Duration probeTimeout) {
+        this.node = node;
+        this.probeTimeout = probeTimeout;
+        node.rpc().registerHandler(ProbeAttempt.class, request -> {
+            InputQueue body = localBodies.get(request.transactionId());
+            return CompletableFuture.completedFuture(new ProbeAttempt.Response(body != null && body.isComplete()));
+        });
+    }
+
+    void addAttempt(TransactionId transactionId, InputQueue body) {
+        localBodies.put(transactionId, body);
+    }
+
+    void removeAttempt(TransactionId transactionId) {
+        localBodies.remove(transactionId);
+    }
+
+    /// Returns those of `attempts` whose loaders confirm in time that they have the whole body. It never fails.
+    CompletableFuture<List<Attempt>> findCompleteAttempts(List<Attempt> attempts) {
+        List<Attempt> completeAttempts = new ArrayList<>();
+        List<CompletableFuture<?>> probes = new ArrayList<>();
+        for (Attempt attempt : attempts) {
+            node.metadata()
+                    .findCachedNode(attempt.loaderNodeId())
+                    .ifPresent(loader -> probes.add(node.rpc()
+                            .call(loader.address(), new ProbeAttempt(attempt.transactionId()), probeTimeout)
+                            .thenAccept(response -> {
+                                if (response.hasWholeBody()) {
+                                    completeAttempts.add(attempt);
+                                }
+                            })));
+        }
+        return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> completeAttempts);
+    }
+}

@@ -1,0 +1,67 @@
+package io.cinder.load.push;
+
+import io.cinder.core.error.CinderException;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+
+/// The Prometheus metrics of a node's pushes.
+final class PushMetrics {
+    private final Gauge runningPushes;
+    private final Counter pushes;
+    private final Counter loadedRows;
+    private final Counter rejectedRows;
+    private final Counter loadedBytes;
+    private final Histogram duration;
+
+    PushMetrics(PrometheusRegistry registry) {
+        runningPushes = Gauge.builder()
+                .name("cinder_pushes_running")
+                .help("Pushes that have no outcome yet")
+                .withoutExemplars()
+                .register(registry);
+        pushes = Counter.builder()
+                .name("cinder_pushes_total")
+                .help("Pushes by outcome: LOADED, DUPLICATE or an error code")
+                .labelNames("outcome")
+                .withoutExemplars()
+                .register(registry);
+        loadedRows = registerCounter(registry, "cinder_push_loaded_rows_total", "Rows of committed pushes");
+        rejectedRows = registerCounter(registry, "cinder_push_rejected_rows_total", "Invalid rows of all pushes");
+        loadedBytes =
+                registerCounter(registry, "cinder_push_loaded_bytes_total", "Decompressed input of committed pushes");
+        duration = Histogram.builder()
+                .name("cinder_push_duration_seconds")
+                .help("Time from the request to the visibility of committed pushes")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.001, 2, 17)
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    void recordStart() {
+        runningPushes.inc();
+    }
+
+    void recordReport(PushReport report) {
+        runningPushes.dec();
+        rejectedRows.inc(report.counters().rejectedRowCount());
+        switch (report.outcome()) {
+            case PushOutcome.Loaded _ -> {
+                pushes.labelValues("LOADED").inc();
+                loadedRows.inc(report.counters().loadedRowCount());
+                loadedBytes.inc(report.counters().inputBytes());
+                duration.observe(Unit.nanosToSeconds(report.timings().getTotal().toNanos()));
+            }
+            case PushOutcome.Duplicate _ -> pushes.labelValues("DUPLICATE").inc();
+            case PushOutcome.Failed(CinderException error) ->
+                pushes.labelValues(error.getCode().name()).inc();
+        }
+    }
+
+    private static Counter registerCounter(PrometheusRegistry registry, String name, String help) {
+        return Counter.builder().name(name).help(help).withoutExemplars().register(registry);
+    }
+}

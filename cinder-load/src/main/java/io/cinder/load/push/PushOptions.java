@@ -1,0 +1,92 @@
+package io.cinder.load.push;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputFormat;
+import io.cinder.format.InputOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The options of a push.
+///
+/// @param maxFilterRatio the fraction of rows that may be invalid
+public record PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
+    /// The default and the maximum of Stream Load.
+    private static final long DEFAULT_TIMEOUT_SECONDS = 600;
+    private static final long MAX_TIMEOUT_SECONDS = 259_200;
+
+    /// A Doris or StarRocks option that would change the result, so it cannot be ignored.
+    ///
+    /// @param neutralValue the value that asks for what Cinder does anyway
+    private record UnsupportedOption(String name, String neutralValue) {}
+
+    private static final List<UnsupportedOption> UNSUPPORTED_OPTIONS = List.of(
+            new UnsupportedOption("two_phase_commit", "false"),
+            new UnsupportedOption("where", ""),
+            new UnsupportedOption("partitions", ""),
+            new UnsupportedOption("temporary_partitions", ""),
+            new UnsupportedOption("negative", "false"),
+            new UnsupportedOption("merge_type", "append"),
+            new UnsupportedOption("delete", ""),
+            new UnsupportedOption("merge_condition", ""),
+            new UnsupportedOption("function_column.sequence_col", ""),
+            new UnsupportedOption("partial_columns", "false"),
+            new UnsupportedOption("partial_update", "false"),
+            new UnsupportedOption("unique_key_update_mode", ""),
+            new UnsupportedOption("sql", ""));
+
+    /// @param headers by lower-case name; names that are not options are ignored
+    public static PushOptions parse(Map<String, String> headers, InputDialect dialect) {
+        for (UnsupportedOption option : UNSUPPORTED_OPTIONS) {
+            String value = headers.getOrDefault(option.name(), "");
+            if (!value.isEmpty() && !value.equalsIgnoreCase(option.neutralValue())) {
+                throw createUnsupportedError(option.name(), value);
+            }
+        }
+        InputOptions input = InputOptions.parse(headers, dialect);
+        if (!input.assignments().isEmpty()) {
+            throw createUnsupportedError("columns", input.assignments().getFirst());
+        }
+        if (input.format() == InputFormat.PARQUET) {
+            throw createUnsupportedError("format", "parquet");
+        }
+        return new PushOptions(
+                input, parseTimeout(headers.get("timeout")), parseFilterRatio(headers.get("max_filter_ratio")));
+    }
+
+    private static Duration parseTimeout(@Nullable String text) {
+        if (text == null) {
+            return Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS);
+        }
+        Long seconds = Longs.tryParse(text);
+        if (seconds == null || seconds < 1 || seconds > MAX_TIMEOUT_SECONDS) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Invalid option timeout='%s': expected seconds from 1 to %d".formatted(text, MAX_TIMEOUT_SECONDS));
+        }
+        return Duration.ofSeconds(seconds);
+    }
+
+    private static double parseFilterRatio(@Nullable String text) {
+        if (text == null) {
+            return 0;
+        }
+        Double ratio = Doubles.tryParse(text);
+        if (ratio == null || !(ratio >= 0 && ratio <= 1)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Invalid option max_filter_ratio='%s': expected a number from 0 to 1".formatted(text));
+        }
+        return ratio;
+    }
+
+    private static CinderException createUnsupportedError(String name, String value) {
+        return new CinderException(
+                ErrorCode.UNSUPPORTED, "A push does not support the option %s='%s'".formatted(name, value));
+    }
+}

@@ -1,0 +1,87 @@
+package io.cinder.load.push;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.id.Label;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.Loader;
+import io.cinder.load.pipeline.InputQueue;
+import io.cinder.protocol.transaction.GetLabelState;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/// Runs a node's pushes. Create it on the event loop; any thread may then call it. Results complete on the event loop.
+public final class PushService {
+    private static final Logger LOG = LoggerFactory.getLogger(PushService.class);
+
+    private final Loader loader;
+    private final Scheduler scheduler;
+    private final AttemptTracker attemptTracker;
+    private final PushMetrics metrics;
+
+    public PushService(Loader loader, PrometheusRegistry registry) {
+        this.loader = loader;
+        this.scheduler = loader.node().environment().scheduler();
+        this.attemptTracker =
+                new AttemptTracker(loader.node(), loader.config().push().probeTimeout());
+        this.metrics = new PushMetrics(registry);
+    }
+
+    /// Creates the queue through which the caller supplies the body of one push.
+    public InputQueue createBody(OptionalLong declaredBytes, Runnable onResume) {
+        return new InputQueue(scheduler, declaredBytes, onResume);
+    }
+
+    /// The result never fails: an error is one of its outcomes.
+    public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
+        var result = new CompletableFuture<PushReport>();
+        scheduler.execute(() -> {
+            metrics.recordStart();
+            Futures.addCallback(
+                    new PushAttempt(loader, attemptTracker, request, body).start(),
+                    scheduler,
+                    report -> {
+                        metrics.recordReport(report);
+                        logFailure(request, report);
+                        result.complete(report);
+                    },
+                    result::completeExceptionally);
+        });
+        return result;
+    }
+
+    public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
+        var result = new CompletableFuture<GetLabelState.Response>();
+        scheduler.execute(() -> Futures.addCallback(
+                loader.transactions().getLabelState(databaseName, label),
+                scheduler,
+                result::complete,
+                result::completeExceptionally));
+        return result;
+    }
+
+    private static void logFailure(PushRequest request, PushReport report) {
+        if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
+            // Refusals come in bursts, when the node has the least time to log them; a counter reports them.
+            Level level = switch (error.getCode()) {
+                case INTERNAL_ERROR -> Level.ERROR;
+                case OVERLOADED -> Level.DEBUG;
+                default -> Level.INFO;
+            };
+            LOG.atLevel(level)
+                    .setCause(level == Level.ERROR ? error : null)
+                    .log(
+                            "Push failed: table={}.{} label={} transactionId={} code={}: {}",
+                            request.databaseName(),
+                            request.tableName(),
+                            request.label(),
+                            report.transactionId(),
+                            error.getCode(),
+                            error.getMessage());
+        }
+    }
+}

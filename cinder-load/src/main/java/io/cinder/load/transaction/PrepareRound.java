@@ -1,0 +1,276 @@
+package io.cinder.load.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// Sends one [Prepare] per node, and resends until each tablet has a majority. It belongs to the event loop.
+final class PrepareRound {
+    private final TransactionContext context;
+    private final Scheduler scheduler;
+    private final TransactionId transactionId;
+    private final TableId tableId;
+    private final Duration timeout;
+    private final List<TabletDescriptor> tablets = new ArrayList<>();
+    private final Map<TabletId, Integer> confirmationIndexes = new HashMap<>();
+    private final Map<NodeId, PrepareDestination> destinations = new LinkedHashMap<>();
+    private final BitSet indexesWithoutMajority = new BitSet();
+    private final CompletableFuture<List<Acknowledgement>> result = new CompletableFuture<>();
+    private int maxSegmentsPerTablet;
+    private long deadlineNanos;
+    private Cancellable resendTimer = () -> {};
+    private String lastError = "none";
+
+    PrepareRound(
+            TransactionContext context,
+            TransactionId transactionId,
+            TableId tableId,
+            List<TabletWrite> writes,
+            Duration timeout) {
+        this.context = context;
+        this.scheduler = context.getScheduler();
+        this.transactionId = transactionId;
+        this.tableId = tableId;
+        this.timeout = timeout;
+        writes.forEach(this::addWrite);
+    }
+
+    /// The acknowledgements in the result index the constructor's `writes`.
+    CompletableFuture<List<Acknowledgement>> start() {
+        context.debtThrottle().runWhenAdmitted(tableId, maxSegmentsPerTablet, this::sendFirstRequests);
+        return result;
+    }
+
+    void cancel(CinderException failure) {
+        if (!result.isDone()) {
+            releaseResources();
+            result.completeExceptionally(failure);
+        }
+    }
+
+    private void addWrite(TabletWrite write) {
+        int index = tablets.size();
+        tablets.add(write.tablet());
+        indexesWithoutMajority.set(index);
+        maxSegmentsPerTablet = Math.max(maxSegmentsPerTablet, write.segments().size());
+        if (write.confirmation() != null) {
+            confirmationIndexes.put(write.tablet().id(), index);
+        }
+        for (NodeId nodeId : write.tablet().replicaNodeIds()) {
+            destinations.computeIfAbsent(nodeId, PrepareDestination::new).addWrite(index, write, /* isVoting= */ true);
+        }
+        for (NodeId nodeId : write.tablet().incomingNodeIds()) {
+            destinations.computeIfAbsent(nodeId, PrepareDestination::new).addWrite(index, write, /* isVoting= */ false);
+        }
+    }
+
+    private void sendFirstRequests() {
+        if (result.isDone() || completeIfSatisfied()) {
+            return;
+        }
+        deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
+        resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
+        for (PrepareDestination destination : destinations.values()) {
+            if (!context.surplusBudget().isExhausted(destination.nodeId)) {
+                sendRequest(destination);
+            }
+        }
+        for (PrepareDestination destination : destinations.values()) {
+            if (destination.runningCallCount == 0 && !sendIfIndispensable(destination)) {
+                context.droppedPrepares().inc();
+            }
+        }
+    }
+
+    /// Leaves earlier calls running, so that a node that always needs longer than the interval still counts.
+    private void resendRequests() {
+        if (scheduler.getNanoTime() - deadlineNanos >= 0) {
+            TabletDescriptor tablet = tablets.get(indexesWithoutMajority.nextSetBit(0));
+            cancel(new CinderException(
+                    ErrorCode.NO_QUORUM,
+                    "No majority of nodeIds=%s stored tabletId=%s of transactionId=%s within timeoutMs=%d; last error: %s"
+                            .formatted(
+                                    tablet.replicaNodeIds(),
+                                    tablet.id(),
+                                    transactionId,
+                                    timeout.toMillis(),
+                                    lastError)));
+            return;
+        }
+        resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
+        for (PrepareDestination destination : destinations.values()) {
+            if (!getAwaitedIndexes(destination).isEmpty()) {
+                sendRequest(destination);
+            }
+        }
+    }
+
+    /// Sends a request if a tablet of `destination` would lack a majority even if all running calls succeeded.
+    private boolean sendIfIndispensable(PrepareDestination destination) {
+        boolean isIndispensable = !result.isDone()
+                && destination.runningCallCount == 0
+                && getAwaitedIndexes(destination).stream()
+                        .anyMatch(index -> !hasMajority(index, /* countsRunningCalls= */ true));
+        if (isIndispensable) {
+            sendRequest(destination);
+        }
+        return isIndispensable;
+    }
+
+    private void sendRequest(PrepareDestination destination) {
+        destination.runningCallCount++;
+        destination.wasCalled = true;
+        Futures.addCallback(
+                callNode(destination.nodeId, destination.createRequest(transactionId)),
+                scheduler,
+                response -> handleResponse(destination, response),
+                failure -> handleFailure(destination, failure.getMessage()));
+    }
+
+    private CompletableFuture<Prepare.Response> callNode(NodeId nodeId, Prepare request) {
+        MetadataClient metadata = context.node().metadata();
+        Optional<NodeDescriptor> node = metadata.findCachedNode(nodeId);
+        if (node.isPresent()) {
+            return context.node().rpc().call(node.get().address(), request, timeout);
+        }
+        // The refreshed cache serves the retry.
+        return metadata.takeSnapshot(List.of(), timeout).thenApply(_ -> {
+            throw new CinderException(ErrorCode.UNREACHABLE, "the address is not cached");
+        });
+    }
+
+    private void handleResponse(PrepareDestination destination, Prepare.Response response) {
+        if (!response.incarnation().nodeId().equals(destination.nodeId)) {
+            handleFailure(
+                    destination,
+                    "its address now belongs to nodeId="
+                            + response.incarnation().nodeId());
+            return;
+        }
+        endCall(destination);
+        // Late responses count too, because the median debt needs every replica's segment count.
+        BitSet indexes = confirmationIndexes.isEmpty() ? destination.writeIndexes : recordConfirmations(response);
+        if (result.isDone()) {
+            return;
+        }
+        destination.addAcknowledgements(response.incarnation(), indexes);
+        destination.votingIndexes.stream()
+                .forEach(index ->
+                        indexesWithoutMajority.set(index, !hasMajority(index, /* countsRunningCalls= */ false)));
+        if (!completeIfSatisfied()) {
+            retryIfAwaited(destination, "it could not obtain all segments");
+        }
+    }
+
+    private BitSet recordConfirmations(Prepare.Response response) {
+        var indexes = new BitSet();
+        for (Prepare.ConfirmedTablet confirmed : response.confirmedTablets()) {
+            int index = requireNonNull(confirmationIndexes.get(confirmed.tabletId()));
+            indexes.set(index);
+            TabletDescriptor tablet = tablets.get(index);
+            int replicaIndex =
+                    tablet.replicaNodeIds().indexOf(response.incarnation().nodeId());
+            if (replicaIndex >= 0) {
+                context.debtThrottle().recordSegmentCount(tableId, tablet, replicaIndex, confirmed.segmentCount());
+            }
+        }
+        return indexes;
+    }
+
+    private void handleFailure(PrepareDestination destination, String error) {
+        endCall(destination);
+        if (!result.isDone()) {
+            retryIfAwaited(destination, error);
+        }
+    }
+
+    private void retryIfAwaited(PrepareDestination destination, String error) {
+        if (getAwaitedIndexes(destination).isEmpty()) {
+            return;
+        }
+        lastError = "nodeId=" + destination.nodeId + ": " + error;
+        scheduler.schedule(context.config().retryDelay(), () -> {
+            if (!result.isDone()
+                    && destination.runningCallCount == 0
+                    && !getAwaitedIndexes(destination).isEmpty()) {
+                sendRequest(destination);
+            }
+        });
+        for (PrepareDestination other : destinations.values()) {
+            if (!other.wasCalled) {
+                sendIfIndispensable(other);
+            }
+        }
+    }
+
+    private void endCall(PrepareDestination destination) {
+        destination.runningCallCount--;
+        if (result.isDone()) {
+            context.surplusBudget().addBytes(destination.nodeId, -destination.getSizeBytes());
+        }
+    }
+
+    /// Returns the tablets that lack a majority and to which `destination` could still add its vote.
+    private BitSet getAwaitedIndexes(PrepareDestination destination) {
+        var indexes = (BitSet) destination.votingIndexes.clone();
+        indexes.and(indexesWithoutMajority);
+        indexes.andNot(destination.acknowledgedIndexes);
+        return indexes;
+    }
+
+    private boolean hasMajority(int index, boolean countsRunningCalls) {
+        TabletDescriptor tablet = tablets.get(index);
+        int voteCount = 0;
+        for (NodeId nodeId : tablet.replicaNodeIds()) {
+            PrepareDestination destination = requireNonNull(destinations.get(nodeId));
+            if (destination.acknowledgedIndexes.get(index)
+                    || (countsRunningCalls && destination.runningCallCount > 0)) {
+                voteCount++;
+            }
+        }
+        return voteCount >= tablet.getMajorityCount();
+    }
+
+    private boolean completeIfSatisfied() {
+        if (!indexesWithoutMajority.isEmpty()) {
+            return false;
+        }
+        releaseResources();
+        result.complete(destinations.values().stream()
+                .filter(destination -> !destination.acknowledgedIndexes.isEmpty())
+                .map(PrepareDestination::getAcknowledgement)
+                .toList());
+        return true;
+    }
+
+    private void releaseResources() {
+        resendTimer.cancel();
+        for (PrepareDestination destination : destinations.values()) {
+            destination.releaseSegments();
+            context.surplusBudget()
+                    .addBytes(destination.nodeId, destination.runningCallCount * destination.getSizeBytes());
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.cinder.load.transaction;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.segment.EncodedSegment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/// What one transaction has written to one tablet. It belongs to the event loop.
+final class TabletPart {
+    /// Every node that was a destination at some time, because placement can change during a load.
+    private final Set<NodeId> sourceNodeIds = new LinkedHashSet<>();
+    private TabletDescriptor tablet;
+    private int segmentCount;
+    private long rowCount;
+
+    TabletPart(TabletDescriptor tablet) {
+        this.tablet = tablet;
+        setTablet(tablet);
+    }
+
+    TabletDescriptor getTablet() {
+        return tablet;
+    }
+
+    void setTablet(TabletDescriptor tablet) {
+        this.tablet = tablet;
+        sourceNodeIds.addAll(tablet.replicaNodeIds());
+        sourceNodeIds.addAll(tablet.incomingNodeIds());
+    }
+
+    Prepare.PendingSegment addSegment(EncodedSegment segment) {
+        rowCount += segment.rowCount();
+        return new Prepare.PendingSegment(tablet.id(), segmentCount++, segment.rowCount(), segment.bytes());
+    }
+
+    TabletManifest getManifest() {
+        return new TabletManifest(tablet.id(), segmentCount, rowCount);
+    }
+
+    Prepare.Confirmation createConfirmation() {
+        return new Prepare.Confirmation(getManifest(), List.copyOf(sourceNodeIds));
+    }
+}

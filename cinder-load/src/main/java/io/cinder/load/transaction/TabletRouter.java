@@ -1,0 +1,112 @@
+package io.cinder.load.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.segment.EncodedSegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Assigns one transaction's segments to tablets, and creates missing partitions. It belongs to the event loop.
+final class TabletRouter {
+    private final TransactionContext context;
+    private final TransactionId transactionId;
+    private final TableSnapshot table;
+    private final Set<Long> newPartitionKeys = new HashSet<>();
+    private final Map<Long, PartitionDescriptor> newPartitions = new HashMap<>();
+    private final Map<TabletId, TabletPart> parts = new TreeMap<>();
+
+    TabletRouter(TransactionContext context, TransactionId transactionId, TableSnapshot table) {
+        this.context = context;
+        this.transactionId = transactionId;
+        this.table = table;
+    }
+
+    /// Completes when the partitions of `segments` exist.
+    CompletableFuture<?> createPartitions(List<EncodedSegment> segments) {
+        Set<Long> missingKeys = new TreeSet<>();
+        for (EncodedSegment segment : segments) {
+            if (findPartition(segment.partitionKey()) == null) {
+                missingKeys.add(segment.partitionKey());
+            }
+        }
+        if (missingKeys.isEmpty()) {
+            return CompletableFuture.completedFuture(Empty.INSTANCE);
+        }
+        newPartitionKeys.addAll(missingKeys);
+        int maxCount = context.config().maxNewPartitionCount();
+        if (newPartitionKeys.size() > maxCount) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    ("The load needs at least %d new partitions, but maxNewPartitionCount=%d; "
+                                    + "check the values of the partition column, or split the load")
+                            .formatted(newPartitionKeys.size(), maxCount)));
+        }
+        return context.callCoordinator(new CreatePartitions(transactionId, List.copyOf(missingKeys)))
+                .thenAccept(response ->
+                        response.partitions().forEach(partition -> newPartitions.put(partition.key(), partition)));
+    }
+
+    /// Numbers `segments` and groups them by tablet.
+    ///
+    /// @param confirmsParts gives every touched tablet a write with a confirmation, in the order of [#getManifests]
+    List<TabletWrite> routeSegments(List<EncodedSegment> segments, boolean confirmsParts) {
+        Map<TabletPart, List<Prepare.PendingSegment>> segmentsByPart = new LinkedHashMap<>();
+        for (EncodedSegment segment : segments) {
+            TabletDescriptor tablet = requireNonNull(findPartition(segment.partitionKey()))
+                    .tablets()
+                    .get(segment.bucketIndex());
+            TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
+            segmentsByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(part.addSegment(segment));
+        }
+        List<TabletWrite> writes = new ArrayList<>();
+        for (TabletPart part : confirmsParts ? parts.values() : segmentsByPart.keySet()) {
+            writes.add(new TabletWrite(
+                    part.getTablet(),
+                    segmentsByPart.getOrDefault(part, List.of()),
+                    confirmsParts ? part.createConfirmation() : null));
+        }
+        return writes;
+    }
+
+    List<TabletManifest> getManifests() {
+        return parts.values().stream().map(TabletPart::getManifest).toList();
+    }
+
+    /// Adopts the current placement of the touched tablets. A tablet that no longer exists makes the commit abort.
+    void updatePlacement(TableSnapshot currentTable) {
+        for (PartitionSnapshot partition : currentTable.partitions().values()) {
+            for (TabletDescriptor tablet : partition.descriptor().tablets()) {
+                TabletPart part = parts.get(tablet.id());
+                if (part != null) {
+                    part.setTablet(tablet);
+                }
+            }
+        }
+    }
+
+    private @Nullable PartitionDescriptor findPartition(long key) {
+        PartitionSnapshot partition = table.partitions().get(key);
+        return partition != null ? partition.descriptor() : newPartitions.get(key);
+    }
+}

@@ -1,0 +1,65 @@
+package io.cinder.load.transaction;
+
+import com.google.common.base.Ascii;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.transaction.AbortTransaction;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// What the transactions of one node share. It belongs to the event loop.
+record TransactionContext(
+        NodeContext node,
+        TransactionConfig config,
+        SurplusBudget surplusBudget,
+        DebtThrottle debtThrottle,
+        Counter droppedPrepares) {
+    private static final Logger LOG = LoggerFactory.getLogger(TransactionContext.class);
+
+    /// Keeps an error message that quotes input from inflating the replicated log.
+    private static final int MAX_REASON_LENGTH = 1_000;
+
+    Scheduler getScheduler() {
+        return node.environment().scheduler();
+    }
+
+    <R> CompletableFuture<R> callCoordinator(LeaderRequest<R> request) {
+        return node.coordinator().call(request, config.coordinatorTimeout());
+    }
+
+    CompletableFuture<TableSnapshot> refreshTable(TableId tableId) {
+        return node.metadata()
+                .takeSnapshot(List.of(tableId), config.coordinatorTimeout())
+                .thenApply(snapshot -> {
+                    TableSnapshot table = snapshot.tables().get(tableId);
+                    if (table == null) {
+                        throw new CinderException(
+                                ErrorCode.TRANSACTION_ABORTED,
+                                "tableId=%s was dropped during the load".formatted(tableId));
+                    }
+                    return table;
+                });
+    }
+
+    /// Retries until the abort is logged. Retries cannot accumulate, because nothing begins without a coordinator.
+    void abortTransaction(TransactionId transactionId, String reason) {
+        var request = new AbortTransaction(transactionId, Ascii.truncate(reason, MAX_REASON_LENGTH, "..."));
+        Futures.addCallback(callCoordinator(request), getScheduler(), _ -> {}, failure -> {
+            if (failure.getCode().isRetryable()) {
+                getScheduler().schedule(config.resendInterval(), () -> abortTransaction(transactionId, reason));
+            } else {
+                LOG.error("Cannot abort transactionId={}", transactionId, failure);
+            }
+        });
+    }
+}

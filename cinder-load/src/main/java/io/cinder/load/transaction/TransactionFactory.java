@@ -1,0 +1,125 @@
+package io.cinder.load.transaction;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.ClusterSnapshot;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.GetLabelState;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Begins a node's load transactions. It belongs to the event loop.
+public final class TransactionFactory {
+    private final TransactionContext context;
+    private final MetadataClient metadata;
+    private long lastRequestNumber;
+
+    public TransactionFactory(NodeContext node, TransactionConfig config, PrometheusRegistry registry) {
+        Counter delayedRounds = Counter.builder()
+                .name("cinder_load_paced_rounds_total")
+                .help("Rounds of prepares that waited because of compaction debt")
+                .withoutExemplars()
+                .register(registry);
+        Counter droppedPrepares = Counter.builder()
+                .name("cinder_load_dropped_prepares_total")
+                .help("Prepares beyond the majority that were not sent to a slow node")
+                .withoutExemplars()
+                .register(registry);
+        var debtThrottle = new DebtThrottle(node.environment().scheduler(), config, delayedRounds);
+        this.context = new TransactionContext(
+                node, config, new SurplusBudget(config.maxSurplusBytes()), debtThrottle, droppedPrepares);
+        this.metadata = node.metadata();
+    }
+
+    /// Makes one request to the coordinator if the cached metadata is current.
+    public CompletableFuture<BeginOutcome> beginTransaction(TransactionRequest request) {
+        Optional<TableDescriptor> cachedTable =
+                metadata.getCachedCatalog().findTable(request.databaseName(), request.tableName());
+        if (cachedTable.isEmpty()) {
+            return beginAfterRefresh(request);
+        }
+        // The cached name may belong to a table that has been dropped and created again.
+        return sendBegin(request, cachedTable.get())
+                .exceptionallyCompose(failure -> CinderException.from(failure).getCode() == ErrorCode.TABLE_NOT_FOUND
+                        ? beginAfterRefresh(request)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /// Reads the state of a label linearizably.
+    public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
+        return refreshCatalog()
+                .thenCompose(catalog ->
+                        getLabelState(getDatabase(catalog, databaseName).id(), label));
+    }
+
+    public CompletableFuture<GetLabelState.Response> getLabelState(DatabaseId databaseId, Label label) {
+        return context.callCoordinator(new GetLabelState(databaseId, label));
+    }
+
+    private CompletableFuture<Catalog> refreshCatalog() {
+        return metadata.takeSnapshot(List.of(), context.config().coordinatorTimeout())
+                .thenApply(ClusterSnapshot::catalog);
+    }
+
+    private static DatabaseDescriptor getDatabase(Catalog catalog, String name) {
+        return catalog.findDatabase(name)
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
+    }
+
+    private CompletableFuture<BeginOutcome> beginAfterRefresh(TransactionRequest request) {
+        return refreshCatalog().thenCompose(catalog -> {
+            String databaseName = getDatabase(catalog, request.databaseName()).name();
+            TableDescriptor table = catalog.findTable(databaseName, request.tableName())
+                    .orElseThrow(() -> new CinderException(
+                            ErrorCode.TABLE_NOT_FOUND,
+                            "Unknown table '%s.%s'".formatted(databaseName, request.tableName())));
+            return sendBegin(request, table);
+        });
+    }
+
+    private CompletableFuture<BeginOutcome> sendBegin(TransactionRequest request, TableDescriptor table) {
+        var begin = new BeginTransaction(
+                context.node().incarnation(),
+                ++lastRequestNumber,
+                table.id(),
+                request.label(),
+                request.userName(),
+                request.timeout());
+        return context.callCoordinator(begin).thenCompose(response -> switch (response) {
+            case BeginTransaction.LabelCommitted committed ->
+                CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
+            case BeginTransaction.Started started -> openTransaction(table.id(), request.label(), started);
+        });
+    }
+
+    private CompletableFuture<BeginOutcome> openTransaction(
+            TableId tableId, @Nullable Label label, BeginTransaction.Started started) {
+        CompletableFuture<TableSnapshot> currentTable = metadata.findCachedTable(tableId)
+                .filter(table -> table.layoutVersion() >= started.layoutVersion())
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> context.refreshTable(tableId));
+        return currentTable.handle((table, thrown) -> {
+            if (thrown != null) {
+                CinderException failure = CinderException.from(thrown);
+                context.abortTransaction(started.transactionId(), failure.getMessage());
+                throw failure;
+            }
+            return new BeginOutcome.Started(
+                    new LoadTransaction(context, started.transactionId(), table, label), started.otherAttempts());
+        });
+    }
+}

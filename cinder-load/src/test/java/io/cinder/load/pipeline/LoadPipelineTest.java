@@ -1,0 +1,218 @@
+package io.cinder.load.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.load.SimulatedUpload;
+import io.cinder.load.TestRows;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoadPipelineTest {
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final int BUDGET_BYTES = 4 << 20;
+    private static final Map<String, String> GZIP = Map.of("compress_type", "gzip");
+
+    private final Simulation simulation = new Simulation(7);
+    private final SimulatedProcess process = simulation.addProcess("node");
+    private final List<Load> loads = new ArrayList<>();
+    private PipelineFactory pipelines = createFactory(CHUNK_BYTES, Long.MAX_VALUE);
+    private CompletableFuture<Empty> sinkReadiness = CompletableFuture.completedFuture(Empty.INSTANCE);
+
+    /// A pipeline whose sink keeps its segments.
+    private final class Load {
+        final SimulatedUpload upload;
+        final RowTally tally;
+        final List<EncodedSegment> segments = new ArrayList<>();
+        final List<Boolean> lastFlags = new ArrayList<>();
+        final CompletableFuture<InputSummary> result;
+
+        Load(byte[] body) {
+            this(body, Map.of(), 0);
+        }
+
+        Load(byte[] body, Map<String, String> options, double maxFilterRatio) {
+            upload = new SimulatedUpload(simulation, process.getEnvironment().scheduler(), body);
+            tally = new RowTally(maxFilterRatio);
+            LoadPipeline pipeline =
+                    pipelines.createPipeline(upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
+            result = pipeline.start(() -> pipeline.startParsing(TestRows.TABLE, tally, (written, isLast) -> {
+                segments.addAll(written);
+                lastFlags.add(isLast);
+                return sinkReadiness;
+            }));
+            loads.add(this);
+        }
+
+        void assertLoadsAllRows(int rowCount) {
+            simulation.await(result);
+            assertThat(TestRows.readSortedIds(segments))
+                    .isEqualTo(LongStream.range(0, rowCount).toArray());
+            assertThat(lastFlags).containsOnlyOnce(true).endsWith(true);
+        }
+
+        CinderException awaitFailure() {
+            simulation.runUntil(result::isDone);
+            assertThat(lastFlags).doesNotContain(true);
+            return CinderException.from(result.exceptionNow());
+        }
+    }
+
+    @AfterEach
+    void checkThatAllMemoryIsReleased() {
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(pipelines.getUsedMemoryBytes()).isZero();
+        assertThat(loads).allMatch(load -> load.upload.getUnreleasedFragmentCount() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 100})
+    void writesSmallInputInOneCall(int rowCount) {
+        var load = new Load(TestRows.createCsv(rowCount));
+        load.assertLoadsAllRows(rowCount);
+        assertThat(load.lastFlags).hasSize(1);
+    }
+
+    @Test
+    void stopsReadingWhileSinkIsBlockedAndLoadsInputLargerThanBudget() {
+        sinkReadiness = new CompletableFuture<>();
+        var load = new Load(TestRows.createCsv(200_000));
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(load.upload.getSentBytes()).isLessThan(BUDGET_BYTES);
+        assertThat(pipelines.getUsedMemoryBytes()).isLessThan(BUDGET_BYTES / 2);
+
+        sinkReadiness.complete(Empty.INSTANCE);
+        load.assertLoadsAllRows(200_000);
+        assertThat(load.upload.getSentBytes()).isGreaterThan(BUDGET_BYTES);
+    }
+
+    @Test
+    void computesSameFingerprintWhenCompressedOrOnlyHashed() {
+        byte[] body = TestRows.createCsv(60_000);
+        InputSummary expected = simulation.await(new Load(body).result);
+        var compressed = new Load(TestRows.compressBytes(body), GZIP, 0.5);
+        compressed.assertLoadsAllRows(60_000);
+        assertThat(compressed.result).isCompletedWithValue(expected);
+
+        var upload = new SimulatedUpload(simulation, process.getEnvironment().scheduler(), body);
+        LoadPipeline hashOnly =
+                pipelines.createPipeline(upload.getQueue(), InputOptions.parse(Map.of(), InputDialect.NATIVE));
+        assertThat(simulation.await(hashOnly.start(hashOnly::skipParsing))).isEqualTo(expected);
+        assertThat(simulation.await(new Load(body, Map.of("trim_space", "true"), 0).result))
+                .isNotEqualTo(expected);
+    }
+
+    @Test
+    void reportsFirstInvalidRowWithAbsoluteLineWhenTasksFinishOutOfOrder() {
+        process.setMaxWorkerDelay(Duration.ofMillis(50));
+        String rows = TestRows.formatCsv(10_000);
+        CinderException failure = new Load(
+                        (rows + "first,2027-01-01,a\n" + TestRows.formatCsv(2_000) + "second,2027-01-01,a\n")
+                                .getBytes(UTF_8))
+                .awaitFailure();
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ROW);
+        assertThat(failure.getMessage()).contains("20001", "id", "first");
+    }
+
+    @Test
+    void appliesFilterRatioToWholeInput() {
+        byte[] body = ("invalid,2027-01-01,a\n".repeat(5_000) + TestRows.formatCsv(15_000)).getBytes(UTF_8);
+        var tolerant = new Load(body, Map.of(), 0.25);
+        tolerant.assertLoadsAllRows(15_000);
+        assertThat(tolerant.tally.getCounters(0).rejectedRowCount()).isEqualTo(5_000);
+        assertThat(new Load(body, Map.of(), 0.249).awaitFailure().getCode()).isEqualTo(ErrorCode.INVALID_ROW);
+    }
+
+    @Test
+    void failsWhenBodyIsTruncatedAfterCompleteRowsOrCompleteGzipStream() {
+        byte[] plain = TestRows.createCsv(5_000);
+        byte[] compressed = TestRows.compressBytes(plain);
+        var plainLoad = new Load(plain);
+        var compressedLoad = new Load(compressed, GZIP, 0);
+        plainLoad.upload.stallAt(plain.length);
+        compressedLoad.upload.stallAt(compressed.length);
+        simulation.runFor(Duration.ofSeconds(5));
+        for (Load load : loads) {
+            load.upload.truncateBody();
+            assertThat(load.awaitFailure()).hasMessageContaining("truncated");
+        }
+    }
+
+    @Test
+    void limitsSizeAfterDecompression() {
+        pipelines = createFactory(CHUNK_BYTES, 1 << 20);
+        byte[] body = TestRows.compressBytes("1,2027-01-01,a\n".repeat(200_000).getBytes(UTF_8));
+        assertThat(new Load(body, GZIP, 0).awaitFailure().getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void admitsLoadWhileStalledUploadsReserveMoreThanBudget() {
+        pipelines = createFactory(BUDGET_BYTES / 4, Long.MAX_VALUE);
+        byte[] body = TestRows.createCsv(5_000);
+        for (int index = 0; index < 20; index++) {
+            new Load(body).upload.stallAt(body.length / 2);
+        }
+        simulation.runFor(Duration.ofMillis(10));
+
+        new Load(body).assertLoadsAllRows(5_000);
+        loads.forEach(load -> load.upload.sendRest());
+        loads.forEach(load -> load.assertLoadsAllRows(5_000));
+    }
+
+    @Test
+    void evictsLongestStalledUploadWhenStreamBudgetIsFull() {
+        byte[] body = TestRows.createCsv(100);
+        do {
+            new Load(body).upload.stallAt(10);
+        } while (!loads.getLast().result.isDone());
+        assertThat(loads.getLast().awaitFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        new Load(body).assertLoadsAllRows(100);
+        assertThat(loads.getFirst().awaitFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        loads.forEach(load -> load.upload.sendRest());
+        loads.get(1).assertLoadsAllRows(100);
+    }
+
+    @Test
+    void refusesNewLoadAndFinishesStartedOnesWhenMemoryStaysFull() {
+        sinkReadiness = new CompletableFuture<>();
+        byte[] body = TestRows.createCsv(20_000);
+        byte[] compressed = TestRows.compressBytes(body);
+        List<Load> started = IntStream.range(0, 22)
+                .mapToObj(index -> index == 0 ? new Load(compressed, GZIP, 0) : new Load(body))
+                .toList();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(pipelines.getUsedMemoryBytes()).isLessThan(BUDGET_BYTES + 4 * CHUNK_BYTES);
+
+        var refused = new Load(body);
+        assertThat(refused.awaitFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(refused.upload.getSentBytes()).isZero();
+        sinkReadiness.complete(Empty.INSTANCE);
+        started.forEach(load -> load.assertLoadsAllRows(20_000));
+    }
+
+    private PipelineFactory createFactory(int chunkBytes, long maxInputBytes) {
+        var config = new PipelineConfig(
+                chunkBytes, BUDGET_BYTES, Duration.ofSeconds(3), Duration.ofMillis(100), maxInputBytes);
+        return new PipelineFactory(process.getEnvironment(), config, new PrometheusRegistry());
+    }
+}
