@@ -7,6 +7,7 @@ import io.cinder.format.csv.CsvBoundaries;
 import io.cinder.format.csv.CsvHeader;
 import io.cinder.format.csv.CsvLayout;
 import io.cinder.format.csv.CsvPreamble;
+import io.cinder.format.scan.BoundaryScanner;
 import java.util.List;
 
 /// Maps CSV fields to columns, by position or by the header.
@@ -30,7 +31,12 @@ final class CsvFormat implements TextFormat {
 
     @Override
     public BoundaryFinder createBoundaryFinder() {
-        return new CsvBoundaryFinder();
+        return new CsvBoundaryFinder(positionalLayout, options.skippedLineCount(), options.headerLineCount());
+    }
+
+    @Override
+    public List<BoundaryScanner> createBoundaryScanners() {
+        return CsvBoundaries.createScanners(options.csvSyntax());
     }
 
     @Override
@@ -42,9 +48,18 @@ final class CsvFormat implements TextFormat {
     }
 
     private final class CsvBoundaryFinder implements BoundaryFinder {
-        private final CsvPreamble preamble =
-                new CsvPreamble(options.csvSyntax(), options.skippedLineCount(), options.headerLineCount());
-        private CsvLayout layout = positionalLayout;
+        private final CsvPreamble preamble;
+        private CsvLayout layout;
+
+        CsvBoundaryFinder(CsvLayout layout, int skippedLineCount, int headerLineCount) {
+            this.layout = layout;
+            preamble = new CsvPreamble(options.csvSyntax(), skippedLineCount, headerLineCount);
+        }
+
+        @Override
+        public BoundaryFinder createSplitFinder() {
+            return new CsvBoundaryFinder(layout, 0, 0);
+        }
 
         @Override
         public Records findRecords(byte[] buffer, int start, int end, boolean last) {

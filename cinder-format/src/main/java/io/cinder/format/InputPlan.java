@@ -57,7 +57,7 @@ public final class InputPlan {
 
     /// Creates a splitter for one CSV or JSON input.
     public RecordSplitter createSplitter() {
-        return new RecordSplitter(this);
+        return new RecordSplitter(this, getTextFormat().createBoundaryFinder(), true);
     }
 
     TextFormat getTextFormat() {

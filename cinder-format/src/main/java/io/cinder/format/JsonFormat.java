@@ -10,6 +10,7 @@ import io.cinder.format.json.JsonLayout;
 import io.cinder.format.json.JsonPath;
 import io.cinder.format.json.JsonTokenizer;
 import io.cinder.format.json.PathTree;
+import io.cinder.format.scan.BoundaryScanner;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,6 +44,11 @@ final class JsonFormat implements TextFormat {
     }
 
     @Override
+    public List<BoundaryScanner> createBoundaryScanners() {
+        return List.of(JsonBoundaries::findFirstBoundary);
+    }
+
+    @Override
     public Tokenizer.Factory getMessageTokenizerFactory() {
         return createTokenizerFactory(false, false);
     }
@@ -53,6 +59,11 @@ final class JsonFormat implements TextFormat {
 
     private final class JsonBoundaryFinder implements BoundaryFinder {
         private boolean inArray;
+
+        @Override
+        public BoundaryFinder createSplitFinder() {
+            return new JsonBoundaryFinder();
+        }
 
         @Override
         public Records findRecords(byte[] buffer, int start, int end, boolean last) {

@@ -16,11 +16,12 @@ public final class RecordSplitter {
 
     private final InputPlan plan;
     private final TextFormat.BoundaryFinder finder;
-    private boolean atInputStart = true;
+    private boolean atInputStart;
 
-    RecordSplitter(InputPlan plan) {
+    RecordSplitter(InputPlan plan, TextFormat.BoundaryFinder finder, boolean atInputStart) {
         this.plan = plan;
-        this.finder = plan.getTextFormat().createBoundaryFinder();
+        this.finder = finder;
+        this.atInputStart = atInputStart;
     }
 
     /// Returns the whole records at the start of a padded range. The range of the next call must begin with the bytes

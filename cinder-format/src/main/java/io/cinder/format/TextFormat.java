@@ -1,11 +1,16 @@
 package io.cinder.format;
 
 import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.scan.BoundaryScanner;
+import java.util.List;
 
 /// The part of an [InputPlan] that differs between CSV and JSON. Immutable.
 interface TextFormat {
     /// Creates the state for splitting one input from its start.
     BoundaryFinder createBoundaryFinder();
+
+    /// Creates a scanner for each state in which a byte range might begin, or none if files cannot be split.
+    List<BoundaryScanner> createBoundaryScanners();
 
     /// Returns how to tokenize a message, which holds whole records and no header.
     Tokenizer.Factory getMessageTokenizerFactory();
@@ -14,6 +19,9 @@ interface TextFormat {
     interface BoundaryFinder {
         /// Consumes the whole records from `start` on, or everything up to `end` if the input ends there.
         Records findRecords(byte[] buffer, int start, int end, boolean last);
+
+        /// Creates the state for a split of the same file, once this finder has passed the header.
+        BoundaryFinder createSplitFinder();
     }
 
     /// A range of whole records, without the header lines before it.

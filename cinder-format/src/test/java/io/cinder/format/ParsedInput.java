@@ -16,7 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /// The result of splitting and parsing a whole input, with absolute lines.
-record ParsedInput(
+public record ParsedInput(
         List<List<Object>> rows,
         List<Long> rowLines,
         long rejectedRowCount,
@@ -26,7 +26,7 @@ record ParsedInput(
     private static final byte[] PADDING_ALPHABET = "\"\\,\n\r{}[]:19.-eN ".getBytes(UTF_8);
 
     /// Creates nullable columns named `c0`, `c1` and so on.
-    static List<Column> createColumns(DataType... types) {
+    public static List<Column> createColumns(DataType... types) {
         return IntStream.range(0, types.length)
                 .mapToObj(index -> new Column(index, "c" + index, types[index], true))
                 .toList();

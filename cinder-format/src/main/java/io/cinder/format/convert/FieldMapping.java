@@ -4,10 +4,14 @@ import com.google.common.base.CharMatcher;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.format.value.Excerpts;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /// Says which field of a record supplies each output column.
@@ -53,6 +57,28 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<Integer> de
                 .filter(index -> fieldByColumn[index] == ABSENT)
                 .mapToObj(columns::get)
                 .toList();
+    }
+
+    /// Checks names that the input itself declares. An unknown field alone is surplus, and an absent column alone
+    /// takes its default. Together they suggest a misspelled name, whose values would become NULL.
+    public void checkSpelling(List<String> fieldNames, List<Column> columns, String source) {
+        Set<Integer> knownFields = new HashSet<>(deleteFlagFields);
+        Arrays.stream(fieldByColumn).forEach(knownFields::add);
+        List<String> unknownNames = IntStream.range(0, fieldCount)
+                .filter(field -> !knownFields.contains(field))
+                .mapToObj(field -> "'" + fieldNames.get(field) + "'")
+                .toList();
+        List<String> absentNames =
+                findAbsentColumns(columns).stream().map(Column::name).toList();
+        if (!absentNames.isEmpty() && !unknownNames.isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "%s has the unknown fields %s and lacks the columns %s; rename them, or set the columns option"
+                            .formatted(
+                                    source,
+                                    Excerpts.formatText(unknownNames.toString()),
+                                    Excerpts.formatText(absentNames.toString())));
+        }
     }
 
     /// Fails if a column that needs a value has no field. `source` names the origin of the field names.

@@ -10,8 +10,8 @@ import java.util.Arrays;
 ///
 /// A dictionary may hold duplicates, so the hash table is only a cache: a collision replaces the slot. There is no
 /// probing and no rehashing, and no input can make a lookup slow.
-final class StringInterner {
-    static final int INVALID_UTF8 = -1;
+public final class StringInterner {
+    public static final int INVALID_UTF8 = -1;
 
     /// Two words hold the bytes and the length of a string up to this size, and so identify it.
     private static final int MAX_SHORT_BYTES = 15;
@@ -32,7 +32,7 @@ final class StringInterner {
     private boolean deduplicating;
 
     /// Starts on an empty dictionary. The cost is proportional to `expectedRowCount`, so small batches stay cheap.
-    void reset(StringDictionary emptyDictionary, int expectedRowCount) {
+    public void reset(StringDictionary emptyDictionary, int expectedRowCount) {
         int slotBits = Math.min(Integer.SIZE - Integer.numberOfLeadingZeros(expectedRowCount) + 2, MAX_SLOT_BITS);
         if (slots.length < 1 << slotBits) {
             slots = new int[1 << slotBits];
@@ -45,14 +45,14 @@ final class StringInterner {
     }
 
     /// Stops deduplicating if over 31 in 32 of the `rowCount` rows so far were distinct.
-    void reviewHitRate(int rowCount) {
+    public void reviewHitRate(int rowCount) {
         if (rowCount >= SAMPLE_ROW_COUNT && dictionary.getEntryCount() > rowCount - rowCount / 32) {
             deduplicating = false;
         }
     }
 
     /// Returns the code of a string in a padded buffer, or [#INVALID_UTF8].
-    int internString(byte[] buffer, int start, int length) {
+    public int internString(byte[] buffer, int start, int length) {
         if (length > MAX_SHORT_BYTES || !deduplicating) {
             return internLongString(buffer, start, length);
         }

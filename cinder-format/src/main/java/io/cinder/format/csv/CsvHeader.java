@@ -7,11 +7,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.value.Excerpts;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /// The line of field names.
 public record CsvHeader(String line, List<String> names) {
@@ -21,9 +17,7 @@ public record CsvHeader(String line, List<String> names) {
     /// Maps the fields to `columns` by name.
     public FieldMapping mapColumns(CsvSyntax syntax, List<Column> columns) {
         FieldMapping mapping = FieldMapping.matchNames(names, columns);
-        List<String> absentNames =
-                mapping.findAbsentColumns(columns).stream().map(Column::name).toList();
-        if (absentNames.size() == columns.size()) {
+        if (mapping.findAbsentColumns(columns).size() == columns.size()) {
             throw createError(
                     "names no column of the table with column_separator '%s'; %s"
                             .formatted(
@@ -32,16 +26,7 @@ public record CsvHeader(String line, List<String> names) {
                                             .orElse(
                                                     "set skip_lines to the number of lines above the header, or format to csv if there is no header")));
         }
-        // An unknown field alone is surplus, and an absent column alone takes its default. Together they suggest a
-        // misspelled name, whose values would become NULL.
-        List<String> unknownNames = findUnknownNames(mapping);
-        if (!absentNames.isEmpty() && !unknownNames.isEmpty()) {
-            throw createError(
-                    "has the unknown fields %s and lacks the columns %s; rename them, or name every field in the columns option"
-                            .formatted(
-                                    Excerpts.formatText(unknownNames.toString()),
-                                    Excerpts.formatText(absentNames.toString())));
-        }
+        mapping.checkSpelling(names, columns, "The header line");
         mapping.checkRequiredColumns(columns, ErrorCode.MALFORMED_INPUT, "The header line");
         return mapping;
     }
@@ -60,16 +45,6 @@ public record CsvHeader(String line, List<String> names) {
                                 .formatted(name, field + 1, expectedNames.indexOf(name) + 1));
             }
         }
-    }
-
-    private List<String> findUnknownNames(FieldMapping mapping) {
-        Set<Integer> mappedFields =
-                Arrays.stream(mapping.fieldByColumn()).boxed().collect(Collectors.toSet());
-        return IntStream.range(0, names.size())
-                .filter(field -> !mappedFields.contains(field)
-                        && !mapping.deleteFlagFields().contains(field))
-                .mapToObj(field -> "'" + names.get(field) + "'")
-                .toList();
     }
 
     private CinderException createError(String reason) {

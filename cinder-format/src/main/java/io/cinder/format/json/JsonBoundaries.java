@@ -30,6 +30,20 @@ public final class JsonBoundaries {
         return scanBrackets(buffer, start, end);
     }
 
+    /// Returns the start of the first line that lies between two top-level objects, or [ByteSearch#NOT_FOUND].
+    /// `start` may be anywhere in the input.
+    public static int findFirstBoundary(byte[] buffer, int start, int end) {
+        int lineEnd = ByteSearch.findFirst(buffer, start, end, (byte) '\n');
+        while (lineEnd != ByteSearch.NOT_FOUND) {
+            int previous = findLastToken(buffer, start, lineEnd);
+            if (previous >= start && isBetweenObjects(buffer, previous, end)) {
+                return lineEnd + 1;
+            }
+            lineEnd = ByteSearch.findFirst(buffer, ByteSearch.skipWhitespace(buffer, lineEnd, end), end, (byte) '\n');
+        }
+        return ByteSearch.NOT_FOUND;
+    }
+
     /// Returns the end of the line of the malformed record at `start` if that line appears to hold the whole record and
     /// no other, so that it can be rejected as one row. Otherwise returns [ByteSearch#NOT_FOUND].
     static int findSingleRecordLineEnd(byte[] buffer, int inputStart, int start, int limit) {

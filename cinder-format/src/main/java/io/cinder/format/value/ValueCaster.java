@@ -2,6 +2,7 @@ package io.cinder.format.value;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.common.math.DoubleMath;
 import com.google.common.math.IntMath;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
@@ -77,11 +78,8 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
     }
 
     private BigDecimal castToDecimal(DataType type, Object value, int precision) throws InvalidValueException {
-        BigDecimal number = value instanceof BigDecimal decimal
-                ? decimal
-                : new BigDecimal(NumberText.normalizeNumber(formatTrimmed(value), syntax));
+        BigDecimal number = convertToBigDecimal(value).stripTrailingZeros();
         // Both checks precede setScale, which would expand an exponent such as 1e999999999.
-        number = number.stripTrailingZeros();
         if (number.signum() != 0 && (long) number.precision() - number.scale() > precision - type.scale()) {
             throw createRangeError(type);
         }
@@ -89,6 +87,17 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
             throw createScaleError(type);
         }
         return number.setScale(type.scale(), RoundingMode.UNNECESSARY);
+    }
+
+    /// A floating-point integer converts exactly. Any other float means its shortest decimal, such as 19.99.
+    private BigDecimal convertToBigDecimal(Object value) throws InvalidValueException {
+        return switch (value) {
+            case BigDecimal decimal -> decimal;
+            case Long integer -> BigDecimal.valueOf(integer);
+            case Number number
+            when DoubleMath.isMathematicalInteger(number.doubleValue()) -> new BigDecimal(number.doubleValue());
+            default -> new BigDecimal(NumberText.normalizeNumber(formatTrimmed(value), syntax));
+        };
     }
 
     private Number castToFloatingPoint(DataType type, Object value) throws InvalidValueException {

@@ -1,0 +1,127 @@
+package io.cinder.format.parquet;
+
+import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.format.InputPlan;
+import io.cinder.format.convert.FieldMapping;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/// A Parquet file's footer, matched by name to the columns of a plan. Immutable; row groups can be read in parallel if
+/// the input is thread-safe. It holds no resources.
+public final class ParquetReader {
+    /// The read-ahead of all columns together. It keeps ranged reads from an object store large.
+    private static final int TOTAL_WINDOW_BYTES = 16 << 20;
+
+    /// @param sizeBytes the uncompressed size
+    public record RowGroupSize(long rowCount, long sizeBytes) {}
+
+    private record SourceColumn(int columnIndex, ColumnSchema schema, SourceType type) {}
+
+    private final InputPlan plan;
+    private final CheckedInput input;
+    private final List<RowGroup> rowGroups;
+    private final List<SourceColumn> sourceColumns;
+
+    private ParquetReader(InputPlan plan, CheckedInput input) throws IOException {
+        this.plan = plan;
+        this.input = input;
+        FileMetaData metadata = ParquetMetadataReader.readMetadata(input);
+        rowGroups = metadata.rowGroups();
+        sourceColumns = matchColumns(plan, FileSchema.fromSchemaElements(metadata.schema()));
+    }
+
+    /// Reads the footer.
+    ///
+    /// @throws IOException only if `input` fails; invalid content is a [CinderException]
+    public static ParquetReader open(InputPlan plan, RandomAccessInput input) throws IOException {
+        return CheckedInput.translateFailures(() -> new ParquetReader(plan, new CheckedInput(input)));
+    }
+
+    public List<RowGroupSize> getRowGroupSizes() {
+        return rowGroups.stream()
+                .map(group -> new RowGroupSize(group.numRows(), group.totalByteSize()))
+                .toList();
+    }
+
+    public RowGroupReader openRowGroup(int rowGroupIndex) {
+        RowGroup group = rowGroups.get(rowGroupIndex);
+        Map<Integer, ColumnChunkReader> readers = new LinkedHashMap<>();
+        for (SourceColumn source : sourceColumns) {
+            PageStream pages = new PageStream(
+                    input,
+                    source.schema(),
+                    getColumnChunk(group, source.schema()),
+                    TOTAL_WINDOW_BYTES / sourceColumns.size());
+            Column column = plan.getColumns().get(source.columnIndex());
+            readers.put(source.columnIndex(), new ColumnChunkReader(pages, source.type(), column, plan.getCaster()));
+        }
+        return new RowGroupReader(plan.getColumns(), readers, group.numRows());
+    }
+
+    private static ColumnChunk getColumnChunk(RowGroup group, ColumnSchema schema) {
+        return group.columns().stream()
+                .skip(schema.columnIndex())
+                .findFirst()
+                .filter(chunk -> chunk.metaData() != null && chunk.metaData().numValues() == group.numRows())
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.MALFORMED_INPUT,
+                        "Parquet column %s does not have one value for each of the %d rows of its row group"
+                                .formatted(schema.name(), group.numRows())));
+    }
+
+    private static List<SourceColumn> matchColumns(InputPlan plan, FileSchema schema) {
+        List<SchemaNode> fields =
+                selectFields(schema.getRootNode().children(), plan.getOptions().fieldNames());
+        List<String> names = fields.stream().map(SchemaNode::name).toList();
+        FieldMapping mapping = FieldMapping.matchNames(names, plan.getColumns());
+        if (plan.getOptions().fieldNames().isEmpty()) {
+            mapping.checkSpelling(names, plan.getColumns(), "The Parquet file");
+        }
+        mapping.checkRequiredColumns(
+                plan.getColumns(), ErrorCode.MALFORMED_INPUT, "The Parquet file or the columns option");
+        List<SourceColumn> sourceColumns = new ArrayList<>();
+        for (int index = 0; index < plan.getColumns().size(); index++) {
+            int field = mapping.fieldByColumn()[index];
+            if (field != FieldMapping.ABSENT) {
+                ColumnSchema leaf = getFlatColumn(schema, fields.get(field));
+                sourceColumns.add(new SourceColumn(index, leaf, SourceType.of(leaf)));
+            }
+        }
+        return sourceColumns;
+    }
+
+    /// Returns the fields that the `columns` option names, or all if it names none.
+    private static List<SchemaNode> selectFields(List<SchemaNode> fields, List<String> requestedNames) {
+        List<SchemaNode> selected = new ArrayList<>();
+        for (String name : requestedNames) {
+            if (!selected.addAll(fields.stream()
+                    .filter(field -> field.name().equalsIgnoreCase(name))
+                    .toList())) {
+                throw new CinderException(
+                        ErrorCode.MALFORMED_INPUT, "The Parquet file lacks field " + name + " of the columns option");
+            }
+        }
+        return requestedNames.isEmpty() ? fields : selected;
+    }
+
+    private static ColumnSchema getFlatColumn(FileSchema schema, SchemaNode field) {
+        if (field instanceof SchemaNode.PrimitiveNode leaf && leaf.maxRepetitionLevel() == 0) {
+            return schema.getColumn(leaf.columnIndex());
+        }
+        throw new CinderException(
+                ErrorCode.UNSUPPORTED,
+                "Parquet column " + field.name() + " is a list, map or struct; only flat columns can be loaded");
+    }
+}

@@ -1,0 +1,111 @@
+package io.cinder.format.parquet;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.Values;
+import io.cinder.format.ParseResult;
+import io.cinder.format.convert.DefaultWriter;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.value.Excerpts;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Reads one row group as a series of batches. One thread at a time may use it.
+public final class RowGroupReader {
+    /// About the values in a 2 MB chunk of CSV, a size that sorts and encodes within the CPU caches.
+    private static final int BATCH_VALUE_COUNT = 256 << 10;
+    /// Ends a batch of long strings early.
+    private static final int BATCH_STRING_BYTES = 4 << 20;
+    private static final int STEP_ROW_COUNT = 128;
+
+    private final List<Column> columns;
+    /// Has no entry for a column that the file lacks.
+    private final Map<Integer, ColumnChunkReader> readersByColumnIndex;
+    private final BitSet rejectedRows = new BitSet();
+    private RejectionLog rejections = new RejectionLog();
+    private int[] retainedRows = new int[0];
+    private long remainingRowCount;
+
+    RowGroupReader(List<Column> columns, Map<Integer, ColumnChunkReader> readersByColumnIndex, long rowCount) {
+        this.columns = columns;
+        this.readersByColumnIndex = readersByColumnIndex;
+        this.remainingRowCount = rowCount;
+    }
+
+    public boolean hasRemaining() {
+        return remainingRowCount > 0;
+    }
+
+    /// Replaces the contents of `batch` with the next valid rows. In the result, each source row is one line.
+    ///
+    /// @throws IOException only if the [RandomAccessInput] fails
+    public ParseResult readBatch(ColumnBatch batch) throws IOException {
+        batch.clear();
+        rejectedRows.clear();
+        rejections = new RejectionLog();
+        int rowCount = CheckedInput.translateFailures(() -> fillVectors(batch));
+        remainingRowCount -= rowCount;
+        batch.setRowCount(rowCount);
+        if (!rejectedRows.isEmpty()) {
+            retainedRows = IntStream.range(0, rowCount)
+                    .filter(row -> !rejectedRows.get(row))
+                    .toArray();
+            batch.retainRows(retainedRows, retainedRows.length);
+        }
+        return ParseResult.of(rowCount, rejections, row -> row + 1L, null);
+    }
+
+    /// Returns the line of a row of the last batch.
+    public long getRowLine(int rowIndex) {
+        return (rejectedRows.isEmpty() ? rowIndex : retainedRows[rowIndex]) + 1L;
+    }
+
+    private int fillVectors(ColumnBatch batch) throws IOException {
+        int maxRowCount = (int) Math.min(remainingRowCount, Math.ceilDiv(BATCH_VALUE_COUNT, columns.size()));
+        batch.ensureCapacity(maxRowCount);
+        readersByColumnIndex.forEach((index, reader) -> reader.startBatch(batch.getVector(index), maxRowCount));
+        ColumnChunkReader.RejectionHandler handler = this::rejectValue;
+        int rowCount = 0;
+        while (rowCount < maxRowCount && sumStringBytes(batch) < BATCH_STRING_BYTES) {
+            int endRow = Math.min(rowCount + Math.clamp(rowCount, 1, STEP_ROW_COUNT), maxRowCount);
+            for (Map.Entry<Integer, ColumnChunkReader> entry : readersByColumnIndex.entrySet()) {
+                entry.getValue().readRows(batch.getVector(entry.getKey()), rowCount, endRow, handler);
+            }
+            rowCount = endRow;
+        }
+        for (int index = 0; index < columns.size(); index++) {
+            if (!readersByColumnIndex.containsKey(index)) {
+                new DefaultWriter(columns.get(index), batch.getVector(index)).fillRows(0, rowCount);
+            }
+        }
+        return rowCount;
+    }
+
+    private static long sumStringBytes(ColumnBatch batch) {
+        long sizeBytes = 0;
+        for (ColumnVector vector : batch.getVectors()) {
+            sizeBytes += vector instanceof StringVector strings
+                    ? strings.getDictionary().getSizeBytes()
+                    : 0;
+        }
+        return sizeBytes;
+    }
+
+    private void rejectValue(int row, Column column, @Nullable Object value, String cause) {
+        if (!rejectedRows.get(row)) {
+            rejectedRows.set(row);
+            rejections.addRow(
+                    row,
+                    () -> new RejectionLog.Detail(
+                            column.name(),
+                            value == null ? null : Excerpts.formatText(Values.formatValue(value)),
+                            cause));
+        }
+    }
+}
