@@ -25,6 +25,7 @@ import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.coordinator.transaction.TransactionHistory;
 import io.cinder.coordinator.transaction.TransactionReader;
 import io.cinder.coordinator.transaction.TransactionReaper;
+import io.cinder.coordinator.user.UserRegistry;
 import io.cinder.protocol.transaction.CommitTransaction;
 
 /// One generation of the replicated state in memory: every component, loaded from the store and wired together.
@@ -69,6 +70,7 @@ record ClusterState(
         new CatalogCommands(catalog, tablets, allocator).registerHandlers(handlers);
         new TransactionCommands(nodes, catalog, allocator, labels, transactions).registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
+        new UserRegistry(store).registerHandlers(handlers);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new AssignmentReader(store, tablets, bindingRecords).registerHandlers(handlers);
         new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);

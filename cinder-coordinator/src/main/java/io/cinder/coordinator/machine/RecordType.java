@@ -17,7 +17,8 @@ public enum RecordType {
     LABEL(11, KeyValueStore.Keyspace.LABELS),
     CLOSED_TRANSACTION(12, KeyValueStore.Keyspace.HISTORY),
     LABEL_INDEX(13, KeyValueStore.Keyspace.HISTORY),
-    BINDING(14, KeyValueStore.Keyspace.HISTORY);
+    BINDING(14, KeyValueStore.Keyspace.HISTORY),
+    USER(70, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

@@ -3,11 +3,18 @@ package io.cinder.core.runtime;
 import io.cinder.core.error.CinderException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Ends chains of futures without losing exceptions.
 public final class Futures {
     private Futures() {}
+
+    /// Starts `operation` on the event loop from any thread. An exception that it throws fails the result.
+    public static <T extends @Nullable Object> CompletableFuture<T> callOnEventLoop(
+            Scheduler scheduler, Supplier<CompletableFuture<T>> operation) {
+        return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, scheduler);
+    }
 
     /// Calls `onSuccess` or `onFailure` on the thread that completes `future`.
     ///

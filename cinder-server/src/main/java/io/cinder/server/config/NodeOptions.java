@@ -10,19 +10,13 @@ public final class NodeOptions extends ServerOptions {
     @Option(
             names = "--http-port",
             paramLabel = "PORT",
-            description = "Port for loads, SQL over HTTP, health and metrics. Default: ${DEFAULT-VALUE}.")
+            description = "Port for loads, SQL over HTTP, health and metrics.")
     int httpPort = 8040;
 
-    @Option(
-            names = "--internal-port",
-            paramLabel = "PORT",
-            description = "Port for other Cinder processes. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--internal-port", paramLabel = "PORT", description = "Port for other Cinder processes.")
     int internalPort = 9060;
 
-    @Option(
-            names = "--mysql-port",
-            paramLabel = "PORT",
-            description = "Port for the MySQL protocol. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--mysql-port", paramLabel = "PORT", description = "Port for the MySQL protocol.")
     public int mysqlPort = 9030;
 
     @Option(

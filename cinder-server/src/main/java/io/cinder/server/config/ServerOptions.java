@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -56,7 +57,7 @@ public abstract sealed class ServerOptions permits CoordinatorOptions, NodeOptio
             description = "Hash of the password of user root, from 'cinder credentials'.")
     public PasswordHash rootPasswordHash;
 
-    @Option(names = "--host", paramLabel = "HOST", description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--host", paramLabel = "HOST", description = "Address to listen on.")
     public String host = "127.0.0.1";
 
     @Option(
@@ -64,6 +65,9 @@ public abstract sealed class ServerOptions permits CoordinatorOptions, NodeOptio
             paramLabel = "HOST",
             description = "Address at which other processes reach this one. Default: the value of host.")
     private @Nullable String advertisedHost;
+
+    @Mixin
+    public TlsOptions tls = new TlsOptions();
 
     @Option(
             names = ConfigFile.FLAG,

@@ -170,7 +170,7 @@ public final class HttpExchange {
     }
 
     /// Closes the connection, which tells the client that a partly sent response is incomplete.
-    void abortResponse() {
+    public void abortResponse() {
         connection.runIfCurrent(this, connection::closeChannel);
     }
 

@@ -3,6 +3,7 @@ package io.cinder.server.http;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.transport.Sockets;
 import io.cinder.server.security.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -11,15 +12,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Set;
@@ -36,10 +33,8 @@ public final class HttpServer implements AutoCloseable {
     private final RequestDispatcher dispatcher;
     private final @Nullable SslContext tlsContext;
     private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
-    private final EventLoopGroup ioThreads = new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_IO_THREAD),
-            new DefaultThreadFactory("http-io", true),
-            NioIoHandler.newFactory());
+    private final EventLoopGroup ioThreads = Sockets.createEventLoopGroup(
+            "http-io", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_IO_THREAD));
     private final Channel listener;
 
     /// Listens on `address`, with TLS unless `tlsContext` is null.
@@ -49,7 +44,7 @@ public final class HttpServer implements AutoCloseable {
         this.tlsContext = tlsContext;
         ChannelFuture bind = new ServerBootstrap()
                 .group(ioThreads)
-                .channel(NioServerSocketChannel.class)
+                .channel(Sockets.getServerChannelClass())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,

@@ -70,6 +70,11 @@ public final class Authenticator implements AutoCloseable {
                                 .matchesMysqlResponse(challenge, response, clusterSecret)));
     }
 
+    /// Returns the stored form of `password`. It is slow, and runs on the calling thread.
+    public String hashPassword(String password) {
+        return PasswordHash.create(password, clusterSecret).toString();
+    }
+
     /// Returns the current state of an account, or fails with `AUTHENTICATION_FAILED` if there is none.
     public CompletableFuture<UserAccount> getAccount(String userName) {
         if (userName.equals(root.name())) {

@@ -97,28 +97,28 @@ public final class RowFilter {
         return Pattern.compile(regex + "\\z)", Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL);
     }
 
-    public List<@Nullable Object[]> selectRows(List<String> columnNames, List<@Nullable Object[]> rows) {
-        List<List<Predicate<@Nullable Object[]>>> predicates = alternatives.stream()
+    public List<List<@Nullable Object>> selectRows(List<String> columnNames, List<List<@Nullable Object>> rows) {
+        List<List<Predicate<List<@Nullable Object>>>> predicates = alternatives.stream()
                 .map(conjunction -> conjunction.stream()
                         .map(condition -> bindCondition(condition, columnNames))
                         .toList())
                 .toList();
-        List<@Nullable Object[]> selected = new ArrayList<>(rows);
+        List<List<@Nullable Object>> selected = new ArrayList<>(rows);
         selected.removeIf(row -> predicates.stream()
                 .noneMatch(conjunction -> conjunction.stream().allMatch(predicate -> predicate.test(row))));
         if (orderColumnName != null) {
             int columnIndex = getColumnIndex(orderColumnName, columnNames);
             int direction = descending ? -1 : 1;
-            selected.sort((left, right) -> direction * compareValues(left[columnIndex], right[columnIndex]));
+            selected.sort((left, right) -> direction * compareValues(left.get(columnIndex), right.get(columnIndex)));
         }
         return selected.subList(
                 Math.min(offset, selected.size()), (int) Math.min((long) offset + limit, selected.size()));
     }
 
-    private static Predicate<@Nullable Object[]> bindCondition(Condition condition, List<String> columnNames) {
+    private static Predicate<List<@Nullable Object>> bindCondition(Condition condition, List<String> columnNames) {
         int columnIndex = condition.columnName() == null ? 0 : getColumnIndex(condition.columnName(), columnNames);
         return row -> {
-            Object value = row[columnIndex];
+            Object value = row.get(columnIndex);
             return value != null && condition.predicate().test(Values.formatValue(value));
         };
     }

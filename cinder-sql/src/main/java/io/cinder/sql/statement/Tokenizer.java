@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// Splits a statement into tokens by MySQL's lexical rules, and drops its comments.
-final class Tokenizer {
+public final class Tokenizer {
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?+");
 
     private final String sql;
@@ -22,7 +22,7 @@ final class Tokenizer {
     }
 
     /// Returns the tokens of `sql` without trailing semicolons, followed by one `END` token.
-    static List<Token> tokenize(String sql) {
+    public static List<Token> tokenize(String sql) {
         var tokenizer = new Tokenizer(sql);
         List<Token> tokens = new ArrayList<>();
         while (tokenizer.skipToToken()) {
@@ -36,7 +36,7 @@ final class Tokenizer {
         return tokens;
     }
 
-    static CinderException createSyntaxError(String sql, int offset, String problem) {
+    public static CinderException createSyntaxError(String sql, int offset, String problem) {
         long line = 1
                 + sql.chars()
                         .limit(offset)

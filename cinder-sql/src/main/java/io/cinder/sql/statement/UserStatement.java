@@ -5,6 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /// A statement that manages users. A null `userName` means the session's user.
 public sealed interface UserStatement {
+    default @Nullable String userName() {
+        return null;
+    }
+
     record Create(boolean ifNotExists, String userName, String password) implements UserStatement {}
 
     record Drop(boolean ifExists, String userName) implements UserStatement {}

@@ -1,0 +1,120 @@
+package io.cinder.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeState;
+import io.cinder.server.http.HttpExchange;
+import io.cinder.server.http.ResponseStream;
+import io.cinder.server.http.Router;
+import io.netty.handler.codec.http.HttpMethod;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/// `/health`, `/metrics` and `/api/cluster`, which both kinds of process serve. Thread-safe.
+final class StatusRoutes {
+    /// Outlasts an election, so that one does not take every node out of a load balancer.
+    static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Scheduler scheduler;
+    private final CoordinatorClient coordinator;
+    private final PrometheusRegistry registry;
+    private final Supplier<CompletableFuture<Boolean>> readinessCheck;
+
+    record ClusterView(String leader, List<NodeView> nodes, int laggingReplicaCount, int maxSegmentsPerReplica) {}
+
+    record NodeView(
+            String name,
+            String state,
+            String host,
+            int httpPort,
+            String rack,
+            int replicaCount,
+            int laggingReplicaCount,
+            int maxSegmentsPerReplica,
+            long usableBytes,
+            long capacityBytes) {}
+
+    /// @param readinessCheck is called on the event loop
+    StatusRoutes(
+            ServerProcess process, CoordinatorClient coordinator, Supplier<CompletableFuture<Boolean>> readinessCheck) {
+        this.scheduler = process.environment.scheduler();
+        this.registry = process.registry;
+        this.coordinator = coordinator;
+        this.readinessCheck = readinessCheck;
+    }
+
+    void registerRoutes(Router router) {
+        // Doris connectors probe this path before they load.
+        router.addPublicRoute("/", exchange -> exchange.sendBytes(200, "text/plain", "Cinder\n".getBytes(UTF_8)));
+        router.addPublicRoute("/health", this::sendHealth);
+        router.addRoute(HttpMethod.GET, "/metrics", this::sendMetrics);
+        router.addRoute(HttpMethod.GET, "/api/cluster", this::sendClusterStatus);
+    }
+
+    private void sendHealth(HttpExchange exchange) {
+        boolean ready = Futures.callOnEventLoop(scheduler, readinessCheck)
+                .exceptionally(_ -> false)
+                .join();
+        exchange.sendJson(ready ? 200 : 503, Map.of("status", ready ? "READY" : "NOT_READY"));
+    }
+
+    private void sendMetrics(HttpExchange exchange) throws IOException {
+        ResponseStream response = exchange.openResponseStream(PrometheusTextFormatWriter.CONTENT_TYPE);
+        PrometheusTextFormatWriter.create().write(response, registry.scrape());
+        response.finish();
+    }
+
+    private void sendClusterStatus(HttpExchange exchange) {
+        GetClusterStatus.Response status = Futures.callOnEventLoop(
+                        scheduler, () -> coordinator.call(new GetClusterStatus(), STATUS_TIMEOUT))
+                .join();
+        List<NodeView> nodes = status.nodes().stream()
+                .map(StatusRoutes::describeNode)
+                .sorted(Comparator.comparing(NodeView::name))
+                .toList();
+        exchange.sendJson(
+                200,
+                new ClusterView(
+                        status.leaderName(),
+                        nodes,
+                        nodes.stream().mapToInt(NodeView::laggingReplicaCount).sum(),
+                        nodes.stream()
+                                .mapToInt(NodeView::maxSegmentsPerReplica)
+                                .max()
+                                .orElse(0)));
+    }
+
+    /// The replicated state stays `ALIVE` for a while after heartbeats stop, so that a restart moves no replicas.
+    private static NodeView describeNode(NodeStatus status) {
+        NodeDescriptor node = status.descriptor();
+        String state = node.state() == NodeState.ALIVE && !status.responsive()
+                ? "UNRESPONSIVE"
+                : node.state().name();
+        return new NodeView(
+                node.name(),
+                state,
+                node.address().host(),
+                node.httpPort(),
+                node.rack(),
+                status.replicaCount(),
+                status.laggingReplicaCount(),
+                status.maxSegmentCount(),
+                status.usableBytes(),
+                status.capacityBytes());
+    }
+}

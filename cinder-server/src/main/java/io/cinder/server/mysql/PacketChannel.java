@@ -1,0 +1,122 @@
+package io.cinder.server.mysql;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.util.NetUtil;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.OptionalLong;
+import javax.net.ssl.SSLSocketFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Reads and writes packets: `length:int24 sequence:int8 payload`, where a payload of the maximum length continues in
+/// the next packet. The connection's thread uses it; any thread may close it.
+final class PacketChannel {
+    private static final Logger LOG = LoggerFactory.getLogger(PacketChannel.class);
+    private static final int HEADER_BYTES = 4;
+    private static final int MAX_PAYLOAD_BYTES = 0xFFFFFF;
+    private static final int FLUSH_BYTES = 64 << 10;
+
+    private final Socket tcpSocket;
+    private final ByteBuf payload = Unpooled.buffer();
+    private final ByteBuf output = Unpooled.buffer();
+    /// `tcpSocket`, or the TLS socket over it.
+    private Socket socket;
+
+    private int sequenceNumber;
+    private Duration writeTimeout = Duration.ZERO;
+    private volatile OptionalLong writeDeadlineNanos = OptionalLong.empty();
+
+    PacketChannel(Socket tcpSocket) {
+        this.tcpSocket = tcpSocket;
+        this.socket = tcpSocket;
+    }
+
+    String getClientAddress() {
+        return NetUtil.toSocketAddressString(tcpSocket.getInetAddress().getHostAddress(), tcpSocket.getPort());
+    }
+
+    void setTimeouts(Duration readTimeout, Duration writeTimeout) throws IOException {
+        socket.setSoTimeout(Math.toIntExact(readTimeout.toMillis()));
+        this.writeTimeout = writeTimeout;
+    }
+
+    /// Input is not buffered, so the first bytes of the TLS handshake are still in the socket.
+    void startTls(SSLSocketFactory factory) throws IOException {
+        socket = factory.createSocket(tcpSocket, null, true);
+    }
+
+    ByteBuf readPacket(int maxBytes) throws IOException {
+        ByteBuf result = Unpooled.buffer(0);
+        int length = MAX_PAYLOAD_BYTES;
+        while (length == MAX_PAYLOAD_BYTES) {
+            ByteBuf header = Unpooled.wrappedBuffer(readFully(HEADER_BYTES));
+            length = header.readUnsignedMediumLE();
+            sequenceNumber = header.readUnsignedByte() + 1;
+            if (result.readableBytes() + length > maxBytes) {
+                throw new CinderException(
+                        ErrorCode.LIMIT_EXCEEDED, "The packet exceeds the limit of %d bytes".formatted(maxBytes));
+            }
+            result.writeBytes(readFully(length));
+        }
+        return result;
+    }
+
+    private byte[] readFully(int length) throws IOException {
+        byte[] bytes = socket.getInputStream().readNBytes(length);
+        if (bytes.length < length) {
+            throw new EOFException("The client closed the connection");
+        }
+        return bytes;
+    }
+
+    /// Returns the empty payload buffer. It discards a payload that was not ended, as after an error within a row.
+    ByteBuf startPacket() {
+        return payload.clear();
+    }
+
+    void endPacket() throws IOException {
+        int length = MAX_PAYLOAD_BYTES;
+        while (length == MAX_PAYLOAD_BYTES) {
+            length = Math.min(payload.readableBytes(), MAX_PAYLOAD_BYTES);
+            output.writeMediumLE(length).writeByte(sequenceNumber++).writeBytes(payload, length);
+        }
+        if (output.readableBytes() >= FLUSH_BYTES) {
+            writeOutput();
+        }
+    }
+
+    /// Sends the pending packets, and shrinks the buffers so that an idle connection holds little memory.
+    void flush() throws IOException {
+        writeOutput();
+        output.capacity(Math.min(output.capacity(), FLUSH_BYTES));
+        payload.clear().capacity(Math.min(payload.capacity(), FLUSH_BYTES));
+    }
+
+    private void writeOutput() throws IOException {
+        writeDeadlineNanos = OptionalLong.of(System.nanoTime() + writeTimeout.toNanos());
+        output.readBytes(socket.getOutputStream(), output.readableBytes()).clear();
+        writeDeadlineNanos = OptionalLong.empty();
+    }
+
+    /// A socket has no write timeout, so another thread calls this periodically.
+    void closeIfWriteTimedOut() {
+        if (writeDeadlineNanos.stream().anyMatch(deadlineNanos -> System.nanoTime() - deadlineNanos > 0)) {
+            close();
+        }
+    }
+
+    /// Closes the TCP socket, because closing the TLS socket would wait for a blocked write.
+    void close() {
+        try {
+            tcpSocket.close();
+        } catch (IOException failure) {
+            LOG.debug("Cannot close the connection from {}", getClientAddress(), failure);
+        }
+    }
+}

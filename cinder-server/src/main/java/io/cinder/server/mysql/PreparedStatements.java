@@ -1,0 +1,154 @@
+package io.cinder.server.mysql;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.server.sql.SessionVariables;
+import io.cinder.server.sql.StatementService;
+import io.cinder.sql.statement.StatementTemplate;
+import io.netty.buffer.ByteBuf;
+import java.io.ByteArrayOutputStream;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The prepared statements of one connection. An execution binds its parameters as literals and runs the text.
+final class PreparedStatements {
+    /// Several times the statement caches of drivers, which default to 250 entries or fewer.
+    private static final int MAX_STATEMENT_COUNT = 4_096;
+    /// The count is a 16-bit field.
+    private static final int MAX_PARAMETER_COUNT = 0xFFFF;
+
+    private final Map<Integer, Statement> statements = new HashMap<>();
+    private int lastStatementId;
+    /// Statement text and long data.
+    private long retainedBytes;
+
+    private static final class Statement {
+        final StatementTemplate template;
+        /// Clients send the types with the first execution, and again only when they change.
+        final int[] parameterTypes;
+
+        final Map<Integer, ByteArrayOutputStream> longData = new HashMap<>();
+        boolean longDataDropped;
+
+        Statement(StatementTemplate template) {
+            this.template = template;
+            this.parameterTypes = new int[template.getParameterCount()];
+        }
+    }
+
+    /// Returns the statement ID.
+    int addStatement(StatementTemplate template) {
+        if (statements.size() >= MAX_STATEMENT_COUNT
+                || template.getParameterCount() > MAX_PARAMETER_COUNT
+                || !reserveBytes(template.getTextLength())) {
+            throw createLimitError();
+        }
+        statements.put(++lastStatementId, new Statement(template));
+        return lastStatementId;
+    }
+
+    /// Handles `COM_STMT_SEND_LONG_DATA`. It has no response, so the next execution reports a failure.
+    void appendLongData(ByteBuf request) {
+        Statement statement = statements.get(request.readIntLE());
+        int parameterIndex = request.readUnsignedShortLE();
+        if (statement == null || parameterIndex >= statement.parameterTypes.length) {
+            return;
+        }
+        if (reserveBytes(request.readableBytes())) {
+            statement
+                    .longData
+                    .computeIfAbsent(parameterIndex, _ -> new ByteArrayOutputStream())
+                    .writeBytes(Payload.readBytes(request, request.readableBytes()));
+        } else {
+            statement.longDataDropped = true;
+        }
+    }
+
+    /// Returns the SQL text for a `COM_STMT_EXECUTE` request.
+    String bindStatement(ByteBuf request) {
+        Statement statement = getStatement(request.readIntLE());
+        // Skips the cursor flags and the iteration count. A client that gets no cursor reads the rows directly.
+        request.skipBytes(1 + Integer.BYTES);
+        try {
+            if (statement.longDataDropped) {
+                throw createLimitError();
+            }
+            return statement.template.bindParameters(readParameters(statement, request));
+        } catch (IllegalArgumentException | DateTimeException failure) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "Invalid parameter: " + failure.getMessage(), failure);
+        } finally {
+            clearLongData(statement);
+        }
+    }
+
+    private static List<@Nullable Object> readParameters(Statement statement, ByteBuf request) {
+        int[] types = statement.parameterTypes;
+        BitSet nulls = BitSet.valueOf(Payload.readBytes(request, Math.ceilDiv(types.length, Byte.SIZE)));
+        if (types.length > 0 && request.readBoolean()) {
+            Arrays.setAll(types, _ -> request.readUnsignedShortLE());
+        }
+        List<@Nullable Object> values = new ArrayList<>();
+        for (int index = 0; index < types.length; index++) {
+            ByteArrayOutputStream longData = statement.longData.get(index);
+            if (longData != null) {
+                values.add(StatementService.decodeText(longData.toByteArray()));
+            } else {
+                values.add(nulls.get(index) ? null : BinaryValues.readValue(request, types[index]));
+            }
+        }
+        return values;
+    }
+
+    void resetStatement(int statementId) {
+        clearLongData(getStatement(statementId));
+    }
+
+    void closeStatement(int statementId) {
+        Statement statement = statements.remove(statementId);
+        if (statement != null) {
+            clearLongData(statement);
+            retainedBytes -= statement.template.getTextLength();
+        }
+    }
+
+    void closeAllStatements() {
+        statements.clear();
+        retainedBytes = 0;
+    }
+
+    private Statement getStatement(int statementId) {
+        Statement statement = statements.get(statementId);
+        if (statement == null) {
+            throw new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown prepared statement ID " + statementId);
+        }
+        return statement;
+    }
+
+    private void clearLongData(Statement statement) {
+        statement.longData.values().forEach(data -> retainedBytes -= data.size());
+        statement.longData.clear();
+        statement.longDataDropped = false;
+    }
+
+    private boolean reserveBytes(int byteCount) {
+        boolean available = retainedBytes + byteCount <= SessionVariables.MAX_STATEMENT_BYTES;
+        if (available) {
+            retainedBytes += byteCount;
+        }
+        return available;
+    }
+
+    private static CinderException createLimitError() {
+        return new CinderException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "A connection may hold %d prepared statements of %d parameters each, and of %d bytes together"
+                        .formatted(MAX_STATEMENT_COUNT, MAX_PARAMETER_COUNT, SessionVariables.MAX_STATEMENT_BYTES));
+    }
+}

@@ -1,0 +1,159 @@
+package io.cinder.server.mysql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.PhysicalType;
+import io.cinder.core.schema.TypeKind;
+import io.cinder.query.ResultColumn;
+import io.cinder.server.sql.StatementResult;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/// Writes the OK, ERR, EOF and result set packets of one connection.
+final class ResponseWriter {
+    static final int STATUS_AUTOCOMMIT = 0x0002;
+    /// `utf8mb4_general_ci`. Some drivers return bytes and not text for a column that has a binary collation.
+    static final int UTF8_COLLATION_ID = 45;
+
+    private static final int BINARY_COLLATION_ID = 63;
+    private static final int OK_HEADER = 0x00;
+    private static final int EOF_HEADER = 0xFE;
+    private static final int ERROR_HEADER = 0xFF;
+    private static final int FIXED_FIELD_BYTES = 0x0C;
+    private static final int NOT_NULL_FLAG = 1;
+    private static final int FLOATING_POINT_SCALE = 31;
+
+    private final PacketChannel channel;
+    /// Drivers read the session's autocommit mode from the status flags of each response.
+    private final BooleanSupplier autocommit;
+
+    ResponseWriter(PacketChannel channel, BooleanSupplier autocommit) {
+        this.channel = channel;
+        this.autocommit = autocommit;
+    }
+
+    void writeOk() throws IOException {
+        writeResult(StatementResult.DONE, RowFormat.TEXT);
+    }
+
+    /// An error may also end a result set after some of its rows.
+    void writeError(CinderException error) throws IOException {
+        MysqlError mysqlError = MysqlError.of(error.getCode());
+        channel.startPacket()
+                .writeByte(ERROR_HEADER)
+                .writeShortLE(mysqlError.number())
+                .writeCharSequence(
+                        "#%s%s: %s".formatted(mysqlError.sqlState(), error.getCode(), error.getMessage()), UTF_8);
+        channel.endPacket();
+    }
+
+    void writeResult(StatementResult result, RowFormat format) throws IOException {
+        switch (result) {
+            case StatementResult.Done done -> writeDone(done);
+            case StatementResult.Rows rows -> writeRows(rows, format);
+        }
+    }
+
+    private void writeDone(StatementResult.Done done) throws IOException {
+        ByteBuf payload = channel.startPacket().writeByte(OK_HEADER);
+        Payload.writeLength(payload, done.affectedRowCount());
+        payload.writeByte(0); // last insert ID
+        payload.writeShortLE(getStatusFlags());
+        payload.writeShortLE(0); // warning count
+        if (!done.message().isEmpty()) {
+            Payload.writeString(payload, done.message());
+        }
+        channel.endPacket();
+    }
+
+    private void writeRows(StatementResult.Rows result, RowFormat format) throws IOException {
+        Payload.writeLength(channel.startPacket(), result.columns().size());
+        channel.endPacket();
+        writeColumns(result.columns());
+        while (result.rows().hasNext()) {
+            format.writeRow(
+                    channel.startPacket(), result.columns(), result.rows().next());
+            channel.endPacket();
+        }
+        writeEof();
+    }
+
+    /// The column count is sent as 0, as MySQL does for `SHOW` and `CALL`: the columns come with each execution.
+    void writePrepareResponse(int statementId, int parameterCount) throws IOException {
+        channel.startPacket()
+                .writeByte(OK_HEADER)
+                .writeIntLE(statementId)
+                .writeShortLE(0)
+                .writeShortLE(parameterCount)
+                .writeZero(3);
+        channel.endPacket();
+        if (parameterCount > 0) {
+            writeColumns(Collections.nCopies(parameterCount, new ResultColumn("?", DataType.STRING, true)));
+        }
+    }
+
+    /// Answers `COM_FIELD_LIST`, with which the command-line client completes column names.
+    void writeFieldList(List<String> columnNames) throws IOException {
+        for (String name : columnNames) {
+            writeColumn(new ResultColumn(name, DataType.STRING, true)).writeByte(Payload.NULL_MARKER); // default value
+            channel.endPacket();
+        }
+        writeEof();
+    }
+
+    private void writeColumns(List<ResultColumn> columns) throws IOException {
+        for (ResultColumn column : columns) {
+            writeColumn(column);
+            channel.endPacket();
+        }
+        writeEof();
+    }
+
+    private ByteBuf writeColumn(ResultColumn column) {
+        ByteBuf payload = channel.startPacket();
+        // Catalog, database, table, original table, name and original name.
+        Stream.of("def", "", "", "", column.name(), column.name()).forEach(text -> Payload.writeString(payload, text));
+        DataType type = column.type();
+        boolean floatingPoint = type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE;
+        return payload.writeByte(FIXED_FIELD_BYTES)
+                .writeShortLE(type.getPhysicalType() == PhysicalType.STRING ? UTF8_COLLATION_ID : BINARY_COLLATION_ID)
+                .writeIntLE(getDisplayLength(type))
+                .writeByte(FieldType.of(type).code)
+                .writeShortLE(column.nullable() ? 0 : NOT_NULL_FLAG)
+                .writeByte(floatingPoint ? FLOATING_POINT_SCALE : type.scale())
+                .writeZero(2);
+    }
+
+    /// Drivers derive the precision from this length, and treat a TINY of length 1 as a boolean.
+    private static int getDisplayLength(DataType type) {
+        int pointLength = type.scale() > 0 ? 1 : 0;
+        return switch (type.kind()) {
+            case BOOLEAN -> 1;
+            case TINYINT -> 4;
+            case SMALLINT -> 6;
+            case INT -> 11;
+            case BIGINT -> 20;
+            case FLOAT -> 12;
+            case DOUBLE -> 22;
+            case DECIMAL -> 1 + type.precision() + pointLength;
+            case DATE -> 10;
+            case DATETIME -> 19 + pointLength + type.scale();
+            case CHAR, VARCHAR, STRING -> 4 * type.precision();
+        };
+    }
+
+    private void writeEof() throws IOException {
+        channel.startPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(getStatusFlags());
+        channel.endPacket();
+    }
+
+    private int getStatusFlags() {
+        return autocommit.getAsBoolean() ? STATUS_AUTOCOMMIT : 0;
+    }
+}

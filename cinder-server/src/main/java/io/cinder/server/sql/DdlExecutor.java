@@ -1,0 +1,100 @@
+package io.cinder.server.sql;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.ddl.DdlCommand;
+import io.cinder.protocol.ddl.DropDatabase;
+import io.cinder.protocol.ddl.DropPartition;
+import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.user.Grant;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.sql.statement.DdlStatement;
+import io.cinder.sql.statement.PartitionNames;
+import io.cinder.sql.statement.QualifiedName;
+import java.util.List;
+import java.util.UUID;
+
+/// Turns a DDL statement into one coordinator command. Each needs the ADMIN privilege on its object.
+public final class DdlExecutor implements StatementExecutor<DdlStatement> {
+    @Override
+    public StatementResult executeStatement(DdlStatement statement, StatementContext context) {
+        context.callCoordinator(createCommand(statement, UUID.randomUUID(), context));
+        return StatementResult.DONE;
+    }
+
+    private static DdlCommand createCommand(DdlStatement statement, UUID requestId, StatementContext context) {
+        return switch (statement) {
+            case DdlStatement.CreateDatabase create ->
+                new CreateDatabase(requestId, authorizeDatabase(create.name(), context), create.ifNotExists());
+            case DdlStatement.DropDatabase drop ->
+                new DropDatabase(requestId, authorizeDatabase(drop.name(), context), drop.ifExists(), drop.force());
+            case DdlStatement.CreateTable create ->
+                new CreateTable(
+                        requestId,
+                        authorizeTable(create.table(), context),
+                        TableProperties.createDefinition(create),
+                        create.ifNotExists());
+            case DdlStatement.CreateTableLike create ->
+                new CreateTable(
+                        requestId,
+                        authorizeTable(create.table(), context),
+                        copyDefinition(create, context),
+                        create.ifNotExists());
+            case DdlStatement.DropTable drop ->
+                new DropTable(
+                        requestId,
+                        authorizeTable(drop.table(), context),
+                        drop.table().name(),
+                        drop.ifExists(),
+                        drop.force());
+            case DdlStatement.TruncateTable truncate ->
+                new TruncateTable(
+                        requestId,
+                        authorizeTable(truncate.table(), context),
+                        truncate.table().name(),
+                        resolvePartitionKeys(truncate.table(), truncate.partitionNames(), context),
+                        truncate.force());
+            case DdlStatement.DropPartition drop ->
+                new DropPartition(
+                        requestId,
+                        authorizeTable(drop.table(), context),
+                        drop.table().name(),
+                        resolvePartitionKeys(drop.table(), List.of(drop.partitionName()), context)
+                                .getFirst(),
+                        drop.ifExists(),
+                        drop.force());
+        };
+    }
+
+    private static String authorizeDatabase(String databaseName, StatementContext context) {
+        return authorizeTable(new QualifiedName(databaseName, Grant.ALL), context);
+    }
+
+    /// Checks that the user may change `table`, and returns the name of its database.
+    private static String authorizeTable(QualifiedName table, StatementContext context) {
+        String databaseName = context.resolveDatabaseName(table.databaseName());
+        if (databaseName.equalsIgnoreCase(InformationSchema.NAME)) {
+            throw new CinderException(ErrorCode.ACCESS_DENIED, "Access denied: information_schema is read-only");
+        }
+        context.getAccount().checkPrivilege(Privilege.ADMIN, databaseName, table.name());
+        return databaseName;
+    }
+
+    private static TableDefinition copyDefinition(DdlStatement.CreateTableLike statement, StatementContext context) {
+        TableDefinition source = context.readTable(statement.source()).definition();
+        return new TableDefinition(
+                statement.table().name(), source.schema(), source.replicaCount(), source.properties());
+    }
+
+    private static List<Long> resolvePartitionKeys(QualifiedName table, List<String> names, StatementContext context) {
+        Partitioning partitioning = context.readTable(table).getSchema().partitioning();
+        return names.stream()
+                .map(name -> PartitionNames.parseName(partitioning, name))
+                .toList();
+    }
+}

@@ -1,0 +1,172 @@
+package io.cinder.server.sql;
+
+import static io.cinder.core.schema.DataType.BIGINT;
+import static io.cinder.core.schema.DataType.DATETIME;
+import static io.cinder.core.schema.DataType.STRING;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.query.QueryEngine;
+import io.cinder.server.security.Authenticator;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/// The catalog as MySQL's `information_schema`. A user sees the objects on which it has a privilege. Thread-safe.
+public final class InformationSchema {
+    public static final String NAME = "information_schema";
+    static final String COLLATION = "utf8mb4_bin";
+    static final String ENGINE = "OLAP";
+    static final String TABLE_TYPE = "BASE TABLE";
+    static final String SORT_KEY_INDEX_NAME = "SORT_KEY";
+
+    private static final String CATALOG = "def";
+    private static final String CHARACTER_SET = "utf8mb4";
+
+    private final QueryEngine engine;
+    private final MetadataClient metadata;
+    private final Authenticator authenticator;
+
+    public InformationSchema(QueryEngine engine, MetadataClient metadata, Authenticator authenticator) {
+        this.engine = engine;
+        this.metadata = metadata;
+        this.authenticator = authenticator;
+    }
+
+    public void registerTables() {
+        registerTable("SCHEMATA", defineSchemata(), InformationSchema::listDatabaseNames);
+        registerTable("TABLES", defineTables(), VisibleTable::listTables);
+        registerColumnTable("COLUMNS", defineColumns(), VisibleTable::listColumns);
+        registerColumnTable("STATISTICS", defineStatistics(), VisibleTable::listSortColumns);
+        // JDBC metadata calls read these tables, which describe kinds of objects that Cinder does not have.
+        registerEmptyTable(
+                "KEY_COLUMN_USAGE",
+                "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_CATALOG TABLE_SCHEMA TABLE_NAME "
+                        + "COLUMN_NAME REFERENCED_TABLE_SCHEMA REFERENCED_TABLE_NAME REFERENCED_COLUMN_NAME",
+                "ORDINAL_POSITION",
+                "POSITION_IN_UNIQUE_CONSTRAINT");
+        registerEmptyTable(
+                "TABLE_CONSTRAINTS",
+                "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_SCHEMA TABLE_NAME CONSTRAINT_TYPE");
+        registerEmptyTable(
+                "REFERENTIAL_CONSTRAINTS",
+                "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME UNIQUE_CONSTRAINT_SCHEMA "
+                        + "UNIQUE_CONSTRAINT_NAME UPDATE_RULE DELETE_RULE TABLE_NAME REFERENCED_TABLE_NAME");
+        registerEmptyTable("VIEWS", "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME VIEW_DEFINITION");
+        registerEmptyTable(
+                "ROUTINES", "SPECIFIC_NAME ROUTINE_CATALOG ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE ROUTINE_COMMENT");
+    }
+
+    static List<String> listDatabaseNames(Catalog catalog, UserAccount account) {
+        Stream<String> names =
+                catalog.databases().stream().map(DatabaseDescriptor::name).filter(account::hasAnyPrivilege);
+        return Stream.concat(Stream.of(NAME), names).sorted().toList();
+    }
+
+    private static ResultTable<String> defineSchemata() {
+        return new ResultTable<String>()
+                .addText("CATALOG_NAME", _ -> CATALOG)
+                .addText("SCHEMA_NAME", name -> name)
+                .addText("DEFAULT_CHARACTER_SET_NAME", _ -> CHARACTER_SET)
+                .addText("DEFAULT_COLLATION_NAME", _ -> COLLATION)
+                .addNulls(STRING, "SQL_PATH");
+    }
+
+    private static ResultTable<VisibleTable> defineTables() {
+        return new ResultTable<VisibleTable>()
+                .addText("TABLE_CATALOG", _ -> CATALOG)
+                .addText("TABLE_SCHEMA", VisibleTable::databaseName)
+                .addText("TABLE_NAME", VisibleTable::getName)
+                .addText("TABLE_TYPE", _ -> TABLE_TYPE)
+                .addText("ENGINE", _ -> ENGINE)
+                .addNulls(BIGINT, "TABLE_ROWS", "AVG_ROW_LENGTH", "DATA_LENGTH", "INDEX_LENGTH", "AUTO_INCREMENT")
+                .addNulls(DATETIME, "CREATE_TIME", "UPDATE_TIME")
+                .addText("TABLE_COLLATION", _ -> COLLATION)
+                .addText("TABLE_COMMENT", VisibleTable::getComment);
+    }
+
+    private static ResultTable<VisibleColumn> defineColumnIdentity() {
+        return new ResultTable<VisibleColumn>()
+                .addText("TABLE_CATALOG", _ -> CATALOG)
+                .addText("TABLE_SCHEMA", column -> column.table().databaseName())
+                .addText("TABLE_NAME", column -> column.table().getName())
+                .addText("COLUMN_NAME", VisibleColumn::getName);
+    }
+
+    private static ResultTable<VisibleColumn> defineColumns() {
+        return defineColumnIdentity()
+                .addNumber("ORDINAL_POSITION", VisibleColumn::position)
+                .addText("COLUMN_DEFAULT", VisibleColumn::getDefaultValue)
+                .addText("IS_NULLABLE", VisibleColumn::getNullability)
+                .addText("DATA_TYPE", VisibleColumn::getTypeName)
+                .addColumn("CHARACTER_MAXIMUM_LENGTH", BIGINT, VisibleColumn::getMaxLengthBytes)
+                .addColumn("CHARACTER_OCTET_LENGTH", BIGINT, VisibleColumn::getMaxLengthBytes)
+                .addColumn("NUMERIC_PRECISION", BIGINT, VisibleColumn::getNumericPrecision)
+                .addColumn("NUMERIC_SCALE", BIGINT, VisibleColumn::getNumericScale)
+                .addColumn("DATETIME_PRECISION", BIGINT, VisibleColumn::getDateTimePrecision)
+                .addText("CHARACTER_SET_NAME", column -> column.isText() ? CHARACTER_SET : null)
+                .addText("COLLATION_NAME", VisibleColumn::getCollation)
+                .addText("COLUMN_TYPE", VisibleColumn::getColumnType)
+                .addText("COLUMN_KEY", VisibleColumn::getKeyKind)
+                .addText("EXTRA", _ -> "")
+                .addText("PRIVILEGES", _ -> "")
+                .addText("COLUMN_COMMENT", VisibleColumn::getComment)
+                .addText("GENERATION_EXPRESSION", _ -> "")
+                // StarRocks adds these two, and its connectors read them.
+                .addColumn(
+                        "COLUMN_SIZE",
+                        BIGINT,
+                        column -> column.isText() ? column.getMaxLengthBytes() : column.getNumericPrecision())
+                .addColumn("DECIMAL_DIGITS", BIGINT, VisibleColumn::getNumericScale);
+    }
+
+    /// The sort key appears as a non-unique index.
+    private static ResultTable<VisibleColumn> defineStatistics() {
+        return defineColumnIdentity()
+                .addNumber("NON_UNIQUE", _ -> 1)
+                .addText("INDEX_SCHEMA", column -> column.table().databaseName())
+                .addText("INDEX_NAME", _ -> SORT_KEY_INDEX_NAME)
+                .addNumber("SEQ_IN_INDEX", VisibleColumn::getSortPosition)
+                .addText("COLLATION", _ -> "A")
+                .addNulls(BIGINT, "CARDINALITY", "SUB_PART")
+                .addText("INDEX_TYPE", _ -> "SORTED");
+    }
+
+    private void registerEmptyTable(String name, String textColumnNames, String... numberColumnNames) {
+        var definition = new ResultTable<String>()
+                .addNulls(STRING, textColumnNames.split(" "))
+                .addNulls(BIGINT, numberColumnNames);
+        engine.registerSystemTable(new ListingTable<>(name, definition, _ -> List.of()));
+    }
+
+    private void registerColumnTable(
+            String name, ResultTable<VisibleColumn> definition, Function<VisibleTable, List<VisibleColumn>> selector) {
+        registerTable(
+                name,
+                definition,
+                (catalog, account) -> VisibleTable.listTables(catalog, account).stream()
+                        .map(selector)
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    private <T> void registerTable(
+            String name, ResultTable<T> definition, BiFunction<Catalog, UserAccount, List<T>> lister) {
+        engine.registerSystemTable(new ListingTable<>(name, definition, session -> {
+            try {
+                return lister.apply(
+                        metadata.takeSnapshot(List.of(), session.timeout())
+                                .join()
+                                .catalog(),
+                        authenticator.getAccount(session.user()).join());
+            } catch (CompletionException failure) {
+                throw CinderException.from(failure);
+            }
+        }));
+    }
+}

@@ -1,0 +1,96 @@
+package io.cinder.server.sql;
+
+import com.google.common.primitives.Longs;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.Values;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.sql.statement.PartitionNames;
+import io.cinder.sql.statement.QualifiedName;
+import io.cinder.sql.statement.RowFilter;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// The partitions and tablets of a table at one snapshot, for `SHOW PARTITIONS` and `SHOW TABLETS`.
+final class LayoutListing {
+    private final TableSnapshot table;
+    private final @Nullable Partitioning partitioning;
+
+    private record Tablet(PartitionSnapshot partition, int bucketIndex) {
+        TabletDescriptor getDescriptor() {
+            return partition.descriptor().tablets().get(bucketIndex);
+        }
+    }
+
+    LayoutListing(QualifiedName tableName, StatementContext context) {
+        TableSnapshot snapshot = null;
+        // The table can be dropped or replaced between the two reads.
+        while (snapshot == null) {
+            TableId tableId = context.readTable(tableName).id();
+            snapshot = context.takeSnapshot(List.of(tableId)).tables().get(tableId);
+        }
+        table = snapshot;
+        partitioning = table.descriptor().getSchema().partitioning();
+    }
+
+    StatementResult showPartitions(RowFilter filter) {
+        return new ResultTable<PartitionSnapshot>()
+                .addText("PartitionName", this::getName)
+                .addNumber(
+                        "PartitionId", partition -> partition.descriptor().id().value())
+                .addText("Range", this::formatRange)
+                .addNumber("Buckets", partition -> partition.tabletVersions().length)
+                .addNumber(
+                        "ReplicationNum", _ -> table.descriptor().definition().replicaCount())
+                .addNumber("VisibleVersion", partition -> Longs.max(partition.tabletVersions()))
+                .createResult(table.partitions().values(), filter);
+    }
+
+    StatementResult showTablets(MetadataClient metadata, RowFilter filter) {
+        List<Tablet> tablets = table.partitions().values().stream()
+                .flatMap(partition -> IntStream.range(0, partition.tabletVersions().length)
+                        .mapToObj(index -> new Tablet(partition, index)))
+                .toList();
+        return new ResultTable<Tablet>()
+                .addNumber("TabletId", tablet -> tablet.getDescriptor().id().value())
+                .addText("PartitionName", tablet -> getName(tablet.partition()))
+                .addNumber("Bucket", Tablet::bucketIndex)
+                .addNumber("Version", tablet -> tablet.partition().tabletVersions()[tablet.bucketIndex()])
+                .addText(
+                        "Replicas",
+                        tablet -> formatNodeNames(tablet.getDescriptor().replicaNodeIds(), metadata))
+                .createResult(tablets, filter);
+    }
+
+    private String getName(PartitionSnapshot partition) {
+        return PartitionNames.formatName(partitioning, partition.descriptor().key());
+    }
+
+    private @Nullable String formatRange(PartitionSnapshot partition) {
+        long key = partition.descriptor().key();
+        if (partitioning == null || key == Partitioning.DEFAULT_PARTITION_KEY) {
+            return null;
+        }
+        LocalDateTime start = Values.decodeDateTime(key);
+        return "[%s, %s)"
+                .formatted(
+                        Values.formatValue(start),
+                        Values.formatValue(partitioning.unit().getPeriodEnd(start)));
+    }
+
+    private static String formatNodeNames(List<NodeId> nodeIds, MetadataClient metadata) {
+        return nodeIds.stream()
+                .map(nodeId -> metadata.findCachedNode(nodeId)
+                        .map(NodeDescriptor::name)
+                        .orElseGet(nodeId::toString))
+                .collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,34 @@
+package io.cinder.server.sql;
+
+import io.cinder.query.QuerySession;
+import io.cinder.query.ResultColumn;
+import io.cinder.query.SystemTable;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A table of `information_schema` that has one row per element of a list.
+public record ListingTable<T>(String name, ResultTable<T> definition, Function<QuerySession, List<T>> lister)
+        implements SystemTable {
+    @Override
+    public String getDatabaseName() {
+        return InformationSchema.NAME;
+    }
+
+    @Override
+    public String getName() {
+        return name;
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+        return definition.getColumns();
+    }
+
+    @Override
+    public Iterator<List<@Nullable Object>> readRows(QuerySession session, Map<String, Object> equalityFilters) {
+        return definition.computeRows(lister.apply(session)).iterator();
+    }
+}

@@ -1,0 +1,99 @@
+package io.cinder.server.sql;
+
+import com.google.common.collect.AbstractIterator;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.query.QueryCancellation;
+import io.cinder.query.QueryEngine;
+import io.cinder.query.QueryResult;
+import io.cinder.query.QuerySession;
+import io.cinder.sql.statement.QueryStatement;
+import io.cinder.sql.statement.SessionReferences;
+import io.cinder.sql.statement.SqlText;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/// Runs a query in the query engine, under the session's variables and the user's grants.
+public final class QueryExecutor implements StatementExecutor<QueryStatement> {
+    private final QueryEngine engine;
+
+    public QueryExecutor(QueryEngine engine) {
+        this.engine = engine;
+    }
+
+    @Override
+    public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
+        QueryResult result = startQuery(statement, context);
+        long maxRowCount = context.getSession().getVariables().getSelectLimit();
+        return new StatementResult.Rows(
+                result.getColumns(), new RowIterator(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
+    }
+
+    /// Starts a query whose result is closed when the statement of `context` ends.
+    public QueryResult startQuery(QueryStatement statement, StatementContext context) {
+        String sql = SessionReferences.replaceReferences(statement.sql(), new SessionResolver(context.getSession()));
+        QueryResult result = engine.executeQuery(
+                statement.explain() ? "EXPLAIN " + sql : sql, List.of(), createQuerySession(context));
+        context.addCleanupAction(result::close);
+        return result;
+    }
+
+    private static QuerySession createQuerySession(StatementContext context) {
+        SessionVariables variables = context.getSession().getVariables();
+        UserAccount account = context.getAccount();
+        var cancellation = new QueryCancellation();
+        context.addCancelListener(cancellation::cancel);
+        return new QuerySession(
+                context.getSession().getDatabaseName(),
+                account.name(),
+                variables.getTimeZone(),
+                variables.getFixedReplicaNumber(),
+                context.getRemainingTime(),
+                (databaseName, tableName) -> account.checkPrivilege(Privilege.SELECT, databaseName, tableName),
+                cancellation);
+    }
+
+    private record SessionResolver(Session session) implements SessionReferences.Resolver {
+        @Override
+        public String getVariableLiteral(String name) {
+            return SqlText.formatLiteral(session.getVariables().getValue(name));
+        }
+
+        @Override
+        public Optional<String> findFunctionLiteral(String name) {
+            return switch (name) {
+                case "connection_id" -> Optional.of(SqlText.formatLiteral(session.getId()));
+                case "version" -> Optional.of(getVariableLiteral("version"));
+                default -> Optional.empty();
+            };
+        }
+    }
+
+    private static final class RowIterator extends AbstractIterator<List<@Nullable Object>> {
+        private final QueryResult result;
+        private long remainingRowCount;
+        private @Nullable ColumnBatch batch;
+        private int rowIndex;
+
+        RowIterator(QueryResult result, long maxRowCount) {
+            this.result = result;
+            this.remainingRowCount = maxRowCount;
+            this.batch = result.readBatch();
+        }
+
+        @Override
+        protected @Nullable List<@Nullable Object> computeNext() {
+            while (batch != null && rowIndex == batch.getRowCount()) {
+                batch = result.readBatch();
+                rowIndex = 0;
+            }
+            if (batch == null || remainingRowCount-- == 0) {
+                return endOfData();
+            }
+            return batch.getRow(rowIndex++);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.cinder.server.sql;
+
+import io.cinder.core.schema.DataType;
+import io.cinder.query.ResultColumn;
+import io.cinder.sql.statement.RowFilter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// Declares the columns of a listing, each with the function that computes it from an element.
+public final class ResultTable<T> {
+    private final List<ResultColumn> columns = new ArrayList<>();
+    private final List<Function<T, @Nullable Object>> accessors = new ArrayList<>();
+
+    /// `accessor` returns null or the object that [Values] lists for `type`.
+    public ResultTable<T> addColumn(String name, DataType type, Function<T, @Nullable Object> accessor) {
+        columns.add(new ResultColumn(name, type, true));
+        accessors.add(accessor);
+        return this;
+    }
+
+    public ResultTable<T> addText(String name, Function<T, @Nullable Object> accessor) {
+        return addColumn(name, DataType.STRING, element -> Objects.toString(accessor.apply(element), null));
+    }
+
+    public ResultTable<T> addNumber(String name, ToLongFunction<T> accessor) {
+        return addColumn(name, DataType.BIGINT, accessor::applyAsLong);
+    }
+
+    /// Adds columns that clients expect but that have no meaning in Cinder.
+    public ResultTable<T> addNulls(DataType type, String... names) {
+        for (String name : names) {
+            addColumn(name, type, _ -> null);
+        }
+        return this;
+    }
+
+    List<ResultColumn> getColumns() {
+        return List.copyOf(columns);
+    }
+
+    List<List<@Nullable Object>> computeRows(Collection<? extends T> elements) {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (T element : elements) {
+            List<@Nullable Object> row = new ArrayList<>();
+            accessors.forEach(accessor -> row.add(accessor.apply(element)));
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    public StatementResult createResult(Collection<? extends T> elements) {
+        return wrapRows(computeRows(elements));
+    }
+
+    public StatementResult createResult(Collection<? extends T> elements, RowFilter filter) {
+        return wrapRows(
+                filter.selectRows(columns.stream().map(ResultColumn::name).toList(), computeRows(elements)));
+    }
+
+    private StatementResult wrapRows(List<List<@Nullable Object>> rows) {
+        return new StatementResult.Rows(getColumns(), rows.iterator(), OptionalLong.empty());
+    }
+}

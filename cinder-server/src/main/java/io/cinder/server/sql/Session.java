@@ -1,0 +1,104 @@
+package io.cinder.server.sql;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.user.UserAccount;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// The state of one MySQL connection or of one SQL request over HTTP.
+///
+/// One thread runs its statements. Other threads only list it and cancel it.
+public final class Session {
+    private final int id;
+    private final UserAccount loginAccount;
+    private final String clientAddress;
+    private final Runnable disconnectAction;
+    private final SessionVariables variables = new SessionVariables();
+    private volatile @Nullable String databaseName;
+    private volatile @Nullable StatementContext runningStatement;
+    private volatile long stateStartNanos = System.nanoTime();
+    private boolean transactionBegun;
+    private boolean wroteInTransaction;
+
+    Session(int id, UserAccount loginAccount, String clientAddress, Runnable disconnectAction) {
+        this.id = id;
+        this.loginAccount = loginAccount;
+        this.clientAddress = clientAddress;
+        this.disconnectAction = disconnectAction;
+    }
+
+    int getId() {
+        return id;
+    }
+
+    /// Returns the account as it was at login. Privilege checks use [StatementContext#getAccount].
+    UserAccount getLoginAccount() {
+        return loginAccount;
+    }
+
+    String getClientAddress() {
+        return clientAddress;
+    }
+
+    public SessionVariables getVariables() {
+        return variables;
+    }
+
+    public @Nullable String getDatabaseName() {
+        return databaseName;
+    }
+
+    void setDatabaseName(String databaseName) {
+        this.databaseName = databaseName;
+    }
+
+    Optional<StatementContext> findRunningStatement() {
+        return Optional.ofNullable(runningStatement);
+    }
+
+    void setRunningStatement(@Nullable StatementContext statement) {
+        runningStatement = statement;
+        stateStartNanos = System.nanoTime();
+    }
+
+    /// Returns how long the session has been running its statement, or has been idle.
+    Duration getStateDuration() {
+        return Duration.ofNanos(System.nanoTime() - stateStartNanos);
+    }
+
+    void cancelStatement(String reason) {
+        findRunningStatement()
+                .ifPresent(statement -> statement.cancel(
+                        new CinderException(ErrorCode.QUERY_CANCELLED, "The statement was cancelled: " + reason)));
+    }
+
+    void disconnectClient() {
+        disconnectAction.run();
+    }
+
+    /// Drivers wrap reads in transactions, so these are accepted, although every statement commits by itself.
+    void beginTransaction() {
+        transactionBegun = true;
+        wroteInTransaction = false;
+    }
+
+    void recordWrite() {
+        wroteInTransaction = transactionBegun || !variables.isAutocommit();
+    }
+
+    /// Returns whether a statement of the transaction wrote rows.
+    boolean endTransaction() {
+        boolean wrote = wroteInTransaction;
+        transactionBegun = false;
+        wroteInTransaction = false;
+        return wrote;
+    }
+
+    /// Restores the state after login, except for the current database.
+    public void resetState() {
+        variables.resetValues();
+        endTransaction();
+    }
+}

@@ -1,0 +1,136 @@
+package io.cinder.server.sql;
+
+import com.google.common.base.Ascii;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Values;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.sql.statement.QueryStatement;
+import io.cinder.sql.statement.RowFilter;
+import io.cinder.sql.statement.SessionStatement;
+import io.cinder.sql.statement.Token;
+import io.cinder.sql.statement.TokenCursor;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// Runs `USE`, `SET`, `KILL`, transaction control, and the `SHOW` statements about sessions.
+public final class SessionExecutor implements StatementExecutor<SessionStatement> {
+    /// As in MySQL, without `FULL`.
+    private static final int MAX_LISTED_CHARACTERS = 100;
+
+    private static final Pattern CREDENTIAL_KEYWORD =
+            Pattern.compile("(?i)identified|password|secret|jaas|token|_key\\b");
+
+    private final SessionRegistry sessions;
+    private final StatementExecutor<QueryStatement> queryExecutor;
+
+    public SessionExecutor(SessionRegistry sessions, StatementExecutor<QueryStatement> queryExecutor) {
+        this.sessions = sessions;
+        this.queryExecutor = queryExecutor;
+    }
+
+    @Override
+    public StatementResult executeStatement(SessionStatement statement, StatementContext context) {
+        Session session = context.getSession();
+        switch (statement) {
+            case SessionStatement.ShowVariables(RowFilter filter) -> {
+                return showVariables(session.getVariables(), filter);
+            }
+            case SessionStatement.ShowWarnings(RowFilter filter) -> {
+                return showWarnings(filter);
+            }
+            case SessionStatement.ShowProcessList show -> {
+                return showProcessList(show, context.getAccount());
+            }
+            case SessionStatement.Use(String name) ->
+                session.setDatabaseName(
+                        name.equalsIgnoreCase(InformationSchema.NAME)
+                                ? InformationSchema.NAME
+                                : context.readDatabase(name).name());
+            case SessionStatement.SetVariables(var assignments) ->
+                assignments.forEach(assignment -> session.getVariables()
+                        .setValue(assignment.name(), evaluateExpression(assignment.expression(), context)));
+            case SessionStatement.Kill kill -> killSession(kill, context.getAccount());
+            case SessionStatement.Begin _ -> session.beginTransaction();
+            case SessionStatement.Commit _ -> session.endTransaction();
+            case SessionStatement.Rollback _ -> rollBackTransaction(session);
+        }
+        return StatementResult.DONE;
+    }
+
+    /// Returns the text of the value, or null for `DEFAULT` and NULL.
+    private @Nullable String evaluateExpression(String expression, StatementContext context) {
+        var tokens = new TokenCursor(expression);
+        boolean constant = tokens.peekToken(tokens.isAt("-") ? 2 : 1).kind() == Token.Kind.END;
+        if (constant && tokens.peekToken().kind() != Token.Kind.SYSTEM_VARIABLE) {
+            return tokens.accept("DEFAULT", "NULL") ? null : tokens.parseConstant();
+        }
+        var query = new QueryStatement(false, "SELECT (" + expression + ")");
+        var rows = ((StatementResult.Rows) queryExecutor.executeStatement(query, context)).rows();
+        Object value = rows.hasNext() ? rows.next().get(0) : null;
+        return value == null ? null : Values.formatValue(value);
+    }
+
+    private static StatementResult showVariables(SessionVariables variables, RowFilter filter) {
+        return new ResultTable<String>()
+                .addText("Variable_name", name -> name)
+                .addText("Value", variables::getValue)
+                .createResult(variables.getNames(), filter);
+    }
+
+    /// There are never warnings: a statement either does exactly what it says or fails.
+    private static StatementResult showWarnings(RowFilter filter) {
+        return new ResultTable<String>()
+                .addNulls(DataType.STRING, "Level", "Code", "Message")
+                .createResult(List.of(), filter);
+    }
+
+    private StatementResult showProcessList(SessionStatement.ShowProcessList show, UserAccount account) {
+        int maxLength = show.full() ? Integer.MAX_VALUE : MAX_LISTED_CHARACTERS;
+        return new ResultTable<Session>()
+                .addNumber("Id", Session::getId)
+                .addText("User", session -> session.getLoginAccount().name())
+                .addText("Host", Session::getClientAddress)
+                .addText("db", Session::getDatabaseName)
+                .addText("Command", session -> session.findRunningStatement().isPresent() ? "Query" : "Sleep")
+                .addNumber("Time", session -> session.getStateDuration().toSeconds())
+                .addNulls(DataType.STRING, "State")
+                .addText(
+                        "Info",
+                        session -> session.findRunningStatement()
+                                .map(running -> formatListedSql(running.getSql(), maxLength))
+                                .orElse(null))
+                .createResult(sessions.listVisibleSessions(account), show.filter());
+    }
+
+    /// Cuts a statement before anything that may be a credential.
+    private static String formatListedSql(String sql, int maxLength) {
+        Matcher keyword = CREDENTIAL_KEYWORD.matcher(sql);
+        return Ascii.truncate(keyword.find() ? sql.substring(0, keyword.end()) + "..." : sql, maxLength, "...");
+    }
+
+    private void killSession(SessionStatement.Kill kill, UserAccount account) {
+        Session target = sessions.listVisibleSessions(account).stream()
+                .filter(session -> session.getId() == kill.sessionId())
+                .findFirst()
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Unknown session ID %d: SHOW PROCESSLIST lists the sessions of this node"
+                                .formatted(kill.sessionId())));
+        target.cancelStatement("KILL by user " + account.name());
+        if (!kill.queryOnly()) {
+            target.disconnectClient();
+        }
+    }
+
+    private static void rollBackTransaction(Session session) {
+        if (session.endTransaction()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot roll back: each statement commits by itself, so the written rows remain");
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package io.cinder.server.sql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// The system variables of a session. Only the session's thread uses it.
+///
+/// Most variables exist because drivers read them. `SET` accepts only values that Cinder then honors.
+public final class SessionVariables {
+    /// Drivers enable features by this version, so it is a MySQL version and not Cinder's.
+    public static final String MYSQL_VERSION = "8.0.33-Cinder";
+    public static final int MAX_STATEMENT_BYTES = 16 << 20;
+
+    private static final long MAX_TIMEOUT_SECONDS = Duration.ofDays(7).toSeconds();
+    private static final Pattern LEXICAL_SQL_MODES = Pattern.compile("(?i)ANSI|NO_BACKSLASH_ESCAPES");
+    private static final SortedMap<String, Object> DEFAULTS = ImmutableSortedMap.<String, Object>naturalOrder()
+            .put("auto_increment_increment", 1L)
+            .put("autocommit", 1L)
+            .put("character_set_client", "utf8mb4")
+            .put("character_set_connection", "utf8mb4")
+            .put("character_set_database", "utf8mb4")
+            .put("character_set_results", "utf8mb4")
+            .put("character_set_server", "utf8mb4")
+            .put("collation_connection", "utf8mb4_bin")
+            .put("collation_database", "utf8mb4_bin")
+            .put("collation_server", "utf8mb4_bin")
+            .put("init_connect", "")
+            .put("interactive_timeout", 28_800L)
+            .put("license", "Apache-2.0")
+            // Names keep their letter case, and are compared without it.
+            .put("lower_case_table_names", 2L)
+            .put("max_allowed_packet", (long) MAX_STATEMENT_BYTES)
+            .put("max_execution_time", 0L)
+            .put("net_buffer_length", 16_384L)
+            .put("net_write_timeout", 60L)
+            .put("performance_schema", 0L)
+            .put("query_timeout", 300L)
+            .put("sql_mode", "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES")
+            .put("sql_select_limit", Long.MAX_VALUE)
+            .put("system_time_zone", "UTC")
+            .put("time_zone", "UTC")
+            .put("transaction_isolation", "READ-COMMITTED")
+            .put("transaction_read_only", 0L)
+            .put("use_fix_replica", -1L)
+            .put("version", MYSQL_VERSION)
+            .put("version_comment", "Cinder")
+            .put("wait_timeout", 28_800L)
+            .buildOrThrow();
+
+    private final Map<String, Object> overrides = new HashMap<>();
+
+    /// Returns a `Long` or a `String`.
+    Object getValue(String name) {
+        Object defaultValue = DEFAULTS.get(name);
+        if (defaultValue == null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Unknown system variable '%s': SHOW VARIABLES lists them".formatted(name));
+        }
+        return overrides.getOrDefault(name, defaultValue);
+    }
+
+    Set<String> getNames() {
+        return DEFAULTS.keySet();
+    }
+
+    /// A null `text` restores the default.
+    void setValue(String name, @Nullable String text) {
+        Object current = getValue(name);
+        if (text == null) {
+            overrides.remove(name);
+        } else if (!text.equals(current.toString())) {
+            try {
+                overrides.put(name, parseValue(name, text));
+            } catch (IllegalArgumentException | DateTimeException failure) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Cannot set %s to '%s': %s".formatted(name, text, failure.getMessage()),
+                        failure);
+            }
+        }
+    }
+
+    void resetValues() {
+        overrides.clear();
+    }
+
+    private Object parseValue(String name, String text) {
+        return switch (name) {
+            case "autocommit", "transaction_read_only" -> {
+                checkArgument(text.matches("(?i)0|1|on|off|true|false"), "expected 0 or 1");
+                yield text.matches("(?i)1|on|true") ? 1L : 0L;
+            }
+            case "query_timeout", "wait_timeout", "net_write_timeout" -> parseInteger(text, 1, MAX_TIMEOUT_SECONDS);
+            case "max_execution_time" -> parseInteger(text, 0, MAX_TIMEOUT_SECONDS * 1000);
+            case "sql_select_limit" -> parseInteger(text, 0, Long.MAX_VALUE);
+            case "use_fix_replica" -> parseInteger(text, -1, Byte.MAX_VALUE);
+            case "time_zone" ->
+                ZoneId.of(text.equalsIgnoreCase("SYSTEM") ? "UTC" : text)
+                                .normalized()
+                                .equals(ZoneOffset.UTC)
+                        ? "UTC"
+                        : text;
+            case "sql_mode" -> {
+                checkArgument(!LEXICAL_SQL_MODES.matcher(text).find(), "the rules for quotes and escapes are fixed");
+                yield text;
+            }
+            case "transaction_isolation" -> {
+                checkArgument(text.matches("(?i)READ[- ](UN)?COMMITTED"), "each statement reads its own snapshot");
+                yield getValue(name);
+            }
+            // Drivers send their own default collation, so any UTF-8 one is accepted; the variable keeps the real one.
+            case "character_set_client",
+                    "character_set_connection",
+                    "character_set_results",
+                    "collation_connection" -> {
+                checkArgument(text.matches("(?i)utf8\\w*"), "all text is UTF-8");
+                yield getValue(name);
+            }
+            default -> throw new IllegalArgumentException("the variable is read-only");
+        };
+    }
+
+    private static Long parseInteger(String text, long min, long max) {
+        Long value = Longs.tryParse(text);
+        checkArgument(value != null && value >= min && value <= max, "expected an integer from %s to %s", min, max);
+        return value;
+    }
+
+    private long getNumber(String name) {
+        return (Long) getValue(name);
+    }
+
+    public boolean isAutocommit() {
+        return getNumber("autocommit") == 1;
+    }
+
+    boolean isReadOnly() {
+        return getNumber("transaction_read_only") == 1;
+    }
+
+    Duration getStatementTimeout() {
+        long maxExecutionMillis = getNumber("max_execution_time");
+        return maxExecutionMillis > 0
+                ? Duration.ofMillis(maxExecutionMillis)
+                : Duration.ofSeconds(getNumber("query_timeout"));
+    }
+
+    public Duration getIdleTimeout() {
+        return Duration.ofSeconds(getNumber("wait_timeout"));
+    }
+
+    public Duration getWriteTimeout() {
+        return Duration.ofSeconds(getNumber("net_write_timeout"));
+    }
+
+    long getSelectLimit() {
+        return getNumber("sql_select_limit");
+    }
+
+    public ZoneId getTimeZone() {
+        return ZoneId.of((String) getValue("time_zone"));
+    }
+
+    @Nullable
+    Integer getFixedReplicaNumber() {
+        int replicaNumber = (int) getNumber("use_fix_replica");
+        return replicaNumber < 0 ? null : replicaNumber;
+    }
+}

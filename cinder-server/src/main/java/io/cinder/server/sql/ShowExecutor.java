@@ -1,0 +1,127 @@
+package io.cinder.server.sql;
+
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.schema.DataType;
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.sql.statement.QualifiedName;
+import io.cinder.sql.statement.RowFilter;
+import io.cinder.sql.statement.ShowStatement;
+import java.util.List;
+
+/// Runs the `SHOW` statements for the catalog and the nodes. A user sees the objects on which it has a privilege.
+public final class ShowExecutor implements StatementExecutor<ShowStatement> {
+    private static final ResultTable<String> DATABASES = new ResultTable<String>().addText("Database", name -> name);
+
+    private static final ResultTable<TableDefinition> CREATE_TABLE = new ResultTable<TableDefinition>()
+            .addText("Table", TableDefinition::name)
+            .addText("Create Table", TableProperties::formatCreateStatement);
+
+    private static final ResultTable<VisibleTable> TABLE_STATUS = new ResultTable<VisibleTable>()
+            .addText("Name", VisibleTable::getName)
+            .addText("Engine", _ -> InformationSchema.ENGINE)
+            .addNulls(DataType.BIGINT, "Rows", "Data_length", "Index_length", "Auto_increment")
+            .addText("Collation", _ -> InformationSchema.COLLATION)
+            .addText("Comment", VisibleTable::getComment);
+
+    private static final ResultTable<VisibleColumn> INDEXES = new ResultTable<VisibleColumn>()
+            .addText("Table", column -> column.table().getName())
+            .addNumber("Non_unique", _ -> 1)
+            .addText("Key_name", _ -> InformationSchema.SORT_KEY_INDEX_NAME)
+            .addNumber("Seq_in_index", VisibleColumn::getSortPosition)
+            .addText("Column_name", VisibleColumn::getName)
+            .addText("Collation", _ -> "A")
+            .addNulls(DataType.BIGINT, "Cardinality", "Sub_part");
+
+    private static final ResultTable<NodeStatus> BACKENDS = new ResultTable<NodeStatus>()
+            .addText("Name", node -> node.descriptor().name())
+            .addNumber("BackendId", node -> node.descriptor().getId().value())
+            .addText("Host", node -> node.descriptor().address().host())
+            .addNumber("BePort", node -> node.descriptor().address().port())
+            .addNumber("HttpPort", node -> node.descriptor().httpPort())
+            .addText("Rack", node -> node.descriptor().rack())
+            .addText("Alive", NodeStatus::responsive)
+            .addText("State", node -> node.descriptor().state())
+            .addNumber("TabletNum", NodeStatus::replicaCount)
+            .addNumber("LaggingTabletNum", NodeStatus::laggingReplicaCount)
+            .addNumber("MaxSegmentNum", NodeStatus::maxSegmentCount)
+            .addNumber("AvailCapacity", NodeStatus::usableBytes)
+            .addNumber("TotalCapacity", NodeStatus::capacityBytes);
+
+    private final MetadataClient metadata;
+
+    public ShowExecutor(MetadataClient metadata) {
+        this.metadata = metadata;
+    }
+
+    @Override
+    public StatementResult executeStatement(ShowStatement statement, StatementContext context) {
+        RowFilter filter = statement.filter();
+        return switch (statement) {
+            case ShowStatement.Databases _ ->
+                DATABASES.createResult(
+                        InformationSchema.listDatabaseNames(context.readCatalog(), context.getAccount()), filter);
+            case ShowStatement.Tables show -> showTables(show, context);
+            case ShowStatement.TableStatus show ->
+                TABLE_STATUS.createResult(
+                        listTables(context.resolveDatabaseName(show.databaseName()), context), filter);
+            case ShowStatement.Columns show -> showColumns(show, context);
+            case ShowStatement.Indexes show ->
+                INDEXES.createResult(readTable(show.table(), context).listSortColumns(), filter);
+            case ShowStatement.CreateTable show ->
+                CREATE_TABLE.createResult(
+                        List.of(context.readTable(show.table()).definition()), filter);
+            case ShowStatement.Partitions show -> new LayoutListing(show.table(), context).showPartitions(filter);
+            case ShowStatement.Tablets show -> new LayoutListing(show.table(), context).showTablets(metadata, filter);
+            case ShowStatement.Backends _ ->
+                BACKENDS.createResult(
+                        context.callCoordinator(new GetClusterStatus()).nodes(), filter);
+        };
+    }
+
+    private static StatementResult showTables(ShowStatement.Tables show, StatementContext context) {
+        String databaseName = context.resolveDatabaseName(show.databaseName());
+        var result = new ResultTable<VisibleTable>().addText("Tables_in_" + databaseName, VisibleTable::getName);
+        if (show.full()) {
+            result.addText("Table_type", _ -> InformationSchema.TABLE_TYPE);
+        }
+        return result.createResult(listTables(databaseName, context), show.filter());
+    }
+
+    private static StatementResult showColumns(ShowStatement.Columns show, StatementContext context) {
+        var result = new ResultTable<VisibleColumn>()
+                .addText("Field", VisibleColumn::getName)
+                .addText("Type", VisibleColumn::getColumnType);
+        if (show.full()) {
+            result.addText("Collation", VisibleColumn::getCollation);
+        }
+        result.addText("Null", VisibleColumn::getNullability)
+                .addText("Key", VisibleColumn::getKeyKind)
+                .addText("Default", VisibleColumn::getDefaultValue)
+                .addText("Extra", _ -> "");
+        if (show.full()) {
+            result.addText("Privileges", _ -> "").addText("Comment", VisibleColumn::getComment);
+        }
+        return result.createResult(readTable(show.table(), context).listColumns(), show.filter());
+    }
+
+    private static List<VisibleTable> listTables(String databaseName, StatementContext context) {
+        if (databaseName.equalsIgnoreCase(InformationSchema.NAME)) {
+            return List.of();
+        }
+        context.getAccount().checkAnyPrivilege(databaseName);
+        Catalog catalog = context.readCatalog();
+        DatabaseId databaseId =
+                StatementContext.getDatabase(catalog, databaseName).id();
+        return VisibleTable.listTables(catalog, context.getAccount()).stream()
+                .filter(table -> table.descriptor().databaseId().equals(databaseId))
+                .toList();
+    }
+
+    private static VisibleTable readTable(QualifiedName name, StatementContext context) {
+        return new VisibleTable(context.resolveDatabaseName(name.databaseName()), context.readTable(name));
+    }
+}

@@ -1,0 +1,119 @@
+package io.cinder.server.sql;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import io.cinder.core.schema.Values;
+import io.cinder.query.ResultColumn;
+import io.cinder.server.http.HttpExchange;
+import io.cinder.server.http.ResponseStream;
+import io.cinder.server.http.Router;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/// `POST /api/sql`: runs the body as one statement in a session of its own, and streams the result as JSON.
+public final class SqlRoutes {
+    private static final JsonFactory JSON =
+            JsonFactory.builder().disable(StreamWriteFeature.AUTO_CLOSE_CONTENT).build();
+
+    private final StatementService statements;
+
+    public SqlRoutes(StatementService statements) {
+        this.statements = statements;
+    }
+
+    public void registerRoutes(Router router) {
+        router.addRoute(HttpMethod.POST, "/api/sql", this::executeRequest);
+    }
+
+    private void executeRequest(HttpExchange exchange) throws IOException {
+        SessionRegistry sessions = statements.getSessions();
+        Session session = sessions.openSession(
+                sessions.allocateSessionId(),
+                exchange.getAccount(),
+                exchange.getClientAddress(),
+                exchange::abortResponse);
+        try {
+            applyParameters(exchange, session);
+            exchange.addDisconnectListener(() -> session.cancelStatement("the client disconnected"));
+            ResponseStream response = exchange.openResponseStream(HttpExchange.JSON_CONTENT_TYPE);
+            statements.executeStatement(
+                    session, StatementService.decodeText(exchange.getBody()), result -> writeResult(result, response));
+            response.finish();
+        } finally {
+            sessions.closeSession(session);
+        }
+    }
+
+    /// Any other parameter is a system variable, so a misspelled one is an error.
+    private static void applyParameters(HttpExchange exchange, Session session) {
+        for (String name : exchange.getQueryParameterNames()) {
+            String value = exchange.findQueryParameter(name).orElseThrow();
+            switch (name) {
+                case "database" -> session.setDatabaseName(value);
+                case "replica" -> session.getVariables().setValue("use_fix_replica", value);
+                case "timeout" -> session.getVariables().setValue("query_timeout", value);
+                default -> session.getVariables().setValue(name, value);
+            }
+        }
+    }
+
+    private static void writeResult(StatementResult result, OutputStream output) throws IOException {
+        try (JsonGenerator json = JSON.createGenerator(output)) {
+            json.writeStartObject();
+            switch (result) {
+                case StatementResult.Done done -> {
+                    writeRows(
+                            json,
+                            new StatementResult.Rows(List.of(), Collections.emptyIterator(), OptionalLong.empty()));
+                    json.writeNumberField("affectedRows", done.affectedRowCount());
+                    if (!done.message().isEmpty()) {
+                        json.writeStringField("message", done.message());
+                    }
+                }
+                case StatementResult.Rows rows -> writeRows(json, rows);
+            }
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+    }
+
+    private static void writeRows(JsonGenerator json, StatementResult.Rows result) throws IOException {
+        json.writeArrayFieldStart("columns");
+        for (ResultColumn column : result.columns()) {
+            json.writeStartObject();
+            json.writeStringField("name", column.name());
+            json.writeStringField("type", column.type().toString());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeArrayFieldStart("rows");
+        while (result.rows().hasNext()) {
+            json.writeStartArray();
+            for (Object value : result.rows().next()) {
+                writeValue(json, value);
+            }
+            json.writeEndArray();
+        }
+        json.writeEndArray();
+        if (result.snapshotIndex().isPresent()) {
+            json.writeNumberField("snapshot", result.snapshotIndex().getAsLong());
+        }
+    }
+
+    private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
+        switch (value) {
+            case null -> json.writeNull();
+            case Long number -> json.writeNumber(number);
+            case Double number -> json.writeNumber(number);
+            case Float number -> json.writeNumber(number);
+            case Boolean flag -> json.writeBoolean(flag);
+            default -> json.writeString(Values.formatValue(value));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package io.cinder.server.sql;
+
+import com.google.common.collect.Comparators;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.ClusterSnapshot;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.security.Authenticator;
+import io.cinder.sql.statement.QualifiedName;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// One running statement: its session, its user, its deadline, and blocking access to the cluster.
+///
+/// The statement's thread uses it. Any thread may cancel it.
+public final class StatementContext {
+    /// Outlasts an election, and reports a lost quorum well before the statement timeout.
+    private static final Duration MAX_COORDINATOR_TIMEOUT = Duration.ofSeconds(30);
+
+    private final NodeContext node;
+    private final Session session;
+    private final long deadlineNanos;
+    private final CompletableFuture<CinderException> cancellation = new CompletableFuture<>();
+    private final List<Runnable> cleanupActions = new ArrayList<>();
+    private final String sql;
+    private UserAccount account;
+
+    StatementContext(NodeContext node, Session session, String sql) {
+        this.node = node;
+        this.session = session;
+        this.sql = sql;
+        this.account = session.getLoginAccount();
+        this.deadlineNanos =
+                System.nanoTime() + session.getVariables().getStatementTimeout().toNanos();
+    }
+
+    public Session getSession() {
+        return session;
+    }
+
+    /// Returns the user with its current grants.
+    public UserAccount getAccount() {
+        return account;
+    }
+
+    void refreshAccount(Authenticator authenticator) {
+        account = await(authenticator.getAccount(account.name()));
+        if (!account.passwordHash().equals(session.getLoginAccount().passwordHash())) {
+            throw new CinderException(
+                    ErrorCode.AUTHENTICATION_FAILED,
+                    "Access denied for user '%s': the password has changed since login".formatted(account.name()));
+        }
+    }
+
+    String getSql() {
+        return sql;
+    }
+
+    public Duration getRemainingTime() {
+        return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    }
+
+    /// Runs `action` when the statement ends, after its result has been sent.
+    public void addCleanupAction(Runnable action) {
+        cleanupActions.add(action);
+    }
+
+    void runCleanupActions() {
+        cleanupActions.reversed().forEach(Runnable::run);
+    }
+
+    /// Runs `listener` on the cancelling thread, for `KILL` or a disconnected client.
+    public void addCancelListener(Runnable listener) {
+        var _ = cancellation.thenRun(listener);
+    }
+
+    void cancel(CinderException reason) {
+        cancellation.complete(reason);
+    }
+
+    /// Waits for `future` until the statement is cancelled or times out.
+    public <T> T await(CompletableFuture<T> future) {
+        try {
+            CompletableFuture.anyOf(future, cancellation).get(getRemainingTime().toNanos(), TimeUnit.NANOSECONDS);
+            if (!future.isDone()) {
+                throw cancellation.join();
+            }
+            return future.get();
+        } catch (ExecutionException failure) {
+            throw CinderException.from(failure);
+        } catch (TimeoutException _) {
+            throw new CinderException(
+                    ErrorCode.TIMEOUT,
+                    "The statement exceeded its timeout of %d ms; a change that it requested may still take effect"
+                            .formatted(
+                                    session.getVariables().getStatementTimeout().toMillis()));
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw CinderException.from(interruption);
+        }
+    }
+
+    /// Starts `operation` on the event loop, and waits for its result.
+    public <T> T callOnEventLoop(Supplier<CompletableFuture<T>> operation) {
+        return await(Futures.callOnEventLoop(node.environment().scheduler(), operation));
+    }
+
+    public <R> R callCoordinator(LeaderRequest<R> request) {
+        if (request instanceof Command) {
+            checkWritable();
+        }
+        return callOnEventLoop(() -> node.coordinator().call(request, getCoordinatorTimeout()));
+    }
+
+    public void checkWritable() {
+        if (session.getVariables().isReadOnly()) {
+            throw new CinderException(ErrorCode.ACCESS_DENIED, "Cannot make changes while transaction_read_only is 1");
+        }
+    }
+
+    public ClusterSnapshot takeSnapshot(Collection<TableId> tableIds) {
+        return await(node.metadata().takeSnapshot(tableIds, getCoordinatorTimeout()));
+    }
+
+    /// Reads the catalog linearizably.
+    public Catalog readCatalog() {
+        return takeSnapshot(List.of()).catalog();
+    }
+
+    /// Returns `statedName`, or the current database if it is null.
+    public String resolveDatabaseName(@Nullable String statedName) {
+        String name = statedName == null ? session.getDatabaseName() : statedName;
+        if (name == null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "No database selected: qualify the name, run USE, or set the database parameter");
+        }
+        return name;
+    }
+
+    /// Reads a database in which the user has a privilege.
+    public DatabaseDescriptor readDatabase(@Nullable String statedName) {
+        String name = resolveDatabaseName(statedName);
+        account.checkAnyPrivilege(name);
+        return getDatabase(readCatalog(), name);
+    }
+
+    /// Reads a table on which the user has a privilege.
+    public TableDescriptor readTable(QualifiedName table) {
+        String databaseName = resolveDatabaseName(table.databaseName());
+        account.checkAnyPrivilege(databaseName, table.name());
+        Catalog catalog = readCatalog();
+        return catalog.findTable(getDatabase(catalog, databaseName).name(), table.name())
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND, "Unknown table '%s.%s'".formatted(databaseName, table.name())));
+    }
+
+    static DatabaseDescriptor getDatabase(Catalog catalog, String name) {
+        return catalog.findDatabase(name)
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
+    }
+
+    private Duration getCoordinatorTimeout() {
+        return Comparators.min(getRemainingTime(), MAX_COORDINATOR_TIMEOUT);
+    }
+}

@@ -1,0 +1,20 @@
+package io.cinder.server.sql;
+
+import io.cinder.query.ResultColumn;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/// The outcome of a successful statement.
+public sealed interface StatementResult {
+    StatementResult DONE = new Done(0, "");
+
+    /// A statement without a result set.
+    record Done(long affectedRowCount, String message) implements StatementResult {}
+
+    /// @param rows of the objects that [Values] lists; the iterator may block, and may throw [CinderException]
+    /// @param snapshotIndex the log index at which the rows were read, if they come from tables
+    record Rows(List<ResultColumn> columns, Iterator<List<@Nullable Object>> rows, OptionalLong snapshotIndex)
+            implements StatementResult {}
+}

@@ -1,0 +1,117 @@
+package io.cinder.server.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.server.security.Authenticator;
+import io.cinder.sql.statement.StatementParser;
+import io.cinder.sql.statement.TokenCursor;
+import io.cinder.sql.statement.UnsupportedStatements;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Parses and runs the statements of all front ends. Thread-safe; calls block.
+public final class StatementService {
+    private static final Logger LOG = LoggerFactory.getLogger(StatementService.class);
+
+    private final NodeContext node;
+    private final Authenticator authenticator;
+    private final SessionRegistry sessions = new SessionRegistry();
+    private final List<Family<?>> families = new CopyOnWriteArrayList<>();
+    private final Counter statementCounter;
+
+    /// Sends a result to the client. The rows are valid only during the call.
+    @FunctionalInterface
+    public interface ResultWriter {
+        void writeResult(StatementResult result) throws IOException;
+    }
+
+    private record Family<S>(StatementParser<S> parser, StatementExecutor<S> executor) {
+        Optional<StatementResult> executeIfMember(TokenCursor tokens, StatementContext context) {
+            Optional<S> statement = parser.parseStatement(tokens);
+            if (statement.isPresent() && !tokens.isAtEnd()) {
+                throw tokens.createError("the end of the statement");
+            }
+            tokens.rewind();
+            return statement.map(parsed -> executor.executeStatement(parsed, context));
+        }
+    }
+
+    public StatementService(NodeContext node, Authenticator authenticator, PrometheusRegistry registry) {
+        this.node = node;
+        this.authenticator = authenticator;
+        this.statementCounter = Counter.builder()
+                .name("cinder_statements_total")
+                .help("SQL statements by outcome: OK or an error code")
+                .labelNames("outcome")
+                .register(registry);
+    }
+
+    /// Adds a family of statements. The first family whose parser accepts a statement runs it.
+    public <S> void registerFamily(StatementParser<S> parser, StatementExecutor<S> executor) {
+        families.add(new Family<>(parser, executor));
+    }
+
+    public SessionRegistry getSessions() {
+        return sessions;
+    }
+
+    /// Runs `sql` and passes its result to `writer`.
+    ///
+    /// @throws CinderException if the statement fails, possibly after `writer` has received some rows
+    public void executeStatement(Session session, String sql, ResultWriter writer) throws IOException {
+        var context = new StatementContext(node, session, sql);
+        session.setRunningStatement(context);
+        try {
+            context.refreshAccount(authenticator);
+            StatementResult result = dispatchStatement(new TokenCursor(sql), context);
+            if (result instanceof StatementResult.Done done && done.affectedRowCount() > 0) {
+                session.recordWrite();
+            }
+            writer.writeResult(result);
+            statementCounter.labelValues("OK").inc();
+        } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
+            CinderException error = CinderException.from(failure);
+            statementCounter.labelValues(error.getCode().name()).inc();
+            if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
+                LOG.error("A statement of sessionId={} failed", session.getId(), failure);
+            }
+            throw error;
+        } finally {
+            session.setRunningStatement(null);
+            context.runCleanupActions();
+        }
+    }
+
+    private StatementResult dispatchStatement(TokenCursor tokens, StatementContext context) {
+        // Dump files and drivers send statements that consist of one versioned comment.
+        if (tokens.isAtEnd() && !context.getSql().isBlank()) {
+            return StatementResult.DONE;
+        }
+        for (Family<?> family : families) {
+            Optional<StatementResult> result = family.executeIfMember(tokens, context);
+            if (result.isPresent()) {
+                return result.get();
+            }
+        }
+        throw UnsupportedStatements.diagnoseStatement(tokens);
+    }
+
+    /// Decodes a statement or a parameter. Replacing invalid bytes would silently change its values.
+    public static String decodeText(byte[] bytes) {
+        if (!Utf8.isWellFormed(bytes)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "The statement or one of its parameters is not valid UTF-8");
+        }
+        return new String(bytes, UTF_8);
+    }
+}

@@ -1,0 +1,71 @@
+package io.cinder.server.sql;
+
+import com.google.common.primitives.Ints;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.sql.statement.CreateTableFormatter;
+import io.cinder.sql.statement.DdlStatement;
+import java.time.DateTimeException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/// Converts between the `PROPERTIES` of `CREATE TABLE` and a [TableDefinition].
+final class TableProperties {
+    private static final String REPLICATION_NUM = "replication_num";
+    private static final String REPLICATION_ALLOCATION = "replication_allocation";
+    private static final Pattern DEFAULT_TAG = Pattern.compile("^\\s*tag\\.location\\.default\\s*:");
+    /// The smallest group in which a majority survives the loss of one replica.
+    private static final String DEFAULT_REPLICA_COUNT = "3";
+
+    private static final List<String> STORED_KEYS =
+            List.of(TableDefinition.TIME_ZONE_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY);
+
+    private TableProperties() {}
+
+    static TableDefinition createDefinition(DdlStatement.CreateTable statement) {
+        Map<String, String> properties = new TreeMap<>(statement.properties());
+        int replicaCount = removeReplicaCount(properties);
+        List<String> unsupportedKeys = properties.keySet().stream()
+                .filter(key -> !STORED_KEYS.contains(key))
+                .toList();
+        if (!unsupportedKeys.isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Table properties %s are not supported: remove them; the supported ones are %s, %s"
+                            .formatted(unsupportedKeys, REPLICATION_NUM, String.join(", ", STORED_KEYS)));
+        }
+        properties.putAll(statement.comments());
+        var definition = new TableDefinition(statement.table().name(), statement.schema(), replicaCount, properties);
+        try {
+            definition.getTimeZone();
+        } catch (DateTimeException failure) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "Invalid property time_zone: " + failure.getMessage(), failure);
+        }
+        return definition;
+    }
+
+    static String formatCreateStatement(TableDefinition definition) {
+        Map<String, String> properties = new HashMap<>(definition.properties());
+        properties.put(REPLICATION_NUM, String.valueOf(definition.replicaCount()));
+        return CreateTableFormatter.formatStatement(definition.name(), definition.schema(), properties);
+    }
+
+    private static int removeReplicaCount(Map<String, String> properties) {
+        String key = properties.containsKey(REPLICATION_NUM) ? REPLICATION_NUM : REPLICATION_ALLOCATION;
+        String text = Objects.requireNonNullElse(properties.remove(key), DEFAULT_REPLICA_COUNT);
+        Integer replicaCount =
+                Ints.tryParse(DEFAULT_TAG.matcher(text).replaceFirst("").strip());
+        if (replicaCount == null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Property %s must be a replica count, but is '%s'".formatted(key, text));
+        }
+        return replicaCount;
+    }
+}

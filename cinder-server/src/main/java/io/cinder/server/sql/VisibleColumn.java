@@ -1,0 +1,95 @@
+package io.cinder.server.sql;
+
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.PhysicalType;
+import io.cinder.core.schema.TypeKind;
+import io.cinder.sql.statement.TableComments;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/// A column, described in MySQL's terms.
+///
+/// @param position from 1
+record VisibleColumn(VisibleTable table, Column column, int position) {
+    String getName() {
+        return column.name();
+    }
+
+    /// Returns the type in a spelling that MySQL drivers recognize, such as `decimal(12,2)`.
+    String getColumnType() {
+        DataType type = column.type();
+        return switch (type.kind()) {
+            case BOOLEAN -> "tinyint(1)";
+            case STRING -> "varchar(" + type.precision() + ")";
+            case DATETIME -> "datetime(" + type.scale() + ")";
+            default -> type.toString().toLowerCase(Locale.ROOT);
+        };
+    }
+
+    String getTypeName() {
+        return getColumnType().replaceFirst("\\(.*", "");
+    }
+
+    boolean isText() {
+        return column.type().getPhysicalType() == PhysicalType.STRING;
+    }
+
+    @Nullable
+    String getCollation() {
+        return isText() ? InformationSchema.COLLATION : null;
+    }
+
+    @Nullable
+    Long getMaxLengthBytes() {
+        return isText() ? Long.valueOf(column.type().precision()) : null;
+    }
+
+    @Nullable
+    Long getNumericPrecision() {
+        return switch (column.type().kind()) {
+            case BOOLEAN, TINYINT -> 3L;
+            case SMALLINT -> 5L;
+            case INT -> 10L;
+            case BIGINT -> 19L;
+            case FLOAT -> 12L;
+            case DOUBLE -> 22L;
+            case DECIMAL -> (long) column.type().precision();
+            case DATE, DATETIME, CHAR, VARCHAR, STRING -> null;
+        };
+    }
+
+    @Nullable
+    Long getNumericScale() {
+        return getNumericPrecision() == null ? null : Long.valueOf(column.type().scale());
+    }
+
+    @Nullable
+    Long getDateTimePrecision() {
+        return column.type().kind() == TypeKind.DATETIME
+                ? Long.valueOf(column.type().scale())
+                : null;
+    }
+
+    String getNullability() {
+        return column.nullable() ? "YES" : "NO";
+    }
+
+    @Nullable
+    String getDefaultValue() {
+        return column.defaultValue();
+    }
+
+    /// Returns the position in the sort key from 1, or 0.
+    int getSortPosition() {
+        return table.descriptor().getSchema().sortColumnIds().indexOf(column.id()) + 1;
+    }
+
+    String getKeyKind() {
+        return getSortPosition() > 0 ? "DUP" : "";
+    }
+
+    String getComment() {
+        return table.descriptor().definition().properties().getOrDefault(TableComments.getColumnKey(column.id()), "");
+    }
+}
