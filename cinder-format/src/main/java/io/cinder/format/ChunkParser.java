@@ -17,8 +17,17 @@ public final class ChunkParser {
 
     /// Replaces the contents of `batch`, which has the types of the plan's columns, with the valid rows of `chunk`.
     public ParseResult parseChunk(InputChunk chunk, ColumnBatch batch) {
+        return parseChunk(chunk, batch, Integer.MAX_VALUE, () -> {});
+    }
+
+    /// Parses with bounded memory, since short records of a wide table expand a thousandfold.
+    ///
+    /// @param maxRowCount a batch is full at this count, which it may exceed by one block of rows
+    /// @param onBatchFull consumes, and may modify, each full batch; the last rows remain in `batch` on return
+    public ParseResult parseChunk(InputChunk chunk, ColumnBatch batch, int maxRowCount, Runnable onBatchFull) {
         TextFormat.Records records = chunk.records();
         BatchBuilder builder = createBuilder(chunk.plan(), chunk.buffer(), records, batch);
+        builder.limitRowCount(maxRowCount, onBatchFull);
         LineCounter lines = new LineCounter(chunk);
         lineOfOffset = lines::findLine;
         RejectedRow fatalError = null;

@@ -11,14 +11,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +162,31 @@ class CsvTest {
                 .hasSize(100)
                 .startsWith(2L, 3L, 5L)
                 .endsWith(150L);
+    }
+
+    @Test
+    void boundsTheBatchWhenShortRecordsFillAWideTable() {
+        InputPlan plan = createPlan(
+                createColumns(Collections.nCopies(200, DataType.STRING).toArray(DataType[]::new)), "columns=c0");
+        List<String> expected = IntStream.range(0, 20_000)
+                .mapToObj(row -> Integer.toString(row % 77))
+                .toList();
+        byte[] buffer = ParsedInput.padBytes(String.join("\n", expected).getBytes(UTF_8), new Random(1));
+        InputChunk chunk = plan.createSplitter()
+                .cutChunk(buffer, InputChunk.PADDING_BYTES, buffer.length - InputChunk.PADDING_BYTES, true);
+        ColumnBatch batch = plan.createBatch();
+        List<Object> actual = new ArrayList<>();
+        Runnable consumer = () -> {
+            assertThat(batch.getRowCount()).isLessThan(1_300);
+            IntStream.range(0, batch.getRowCount())
+                    .mapToObj(batch.getVector(0)::getObject)
+                    .forEach(actual::add);
+        };
+
+        new ChunkParser().parseChunk(chunk, batch, 1_000, consumer);
+        consumer.run();
+
+        assertThat(actual).isEqualTo(expected);
     }
 
     @Test

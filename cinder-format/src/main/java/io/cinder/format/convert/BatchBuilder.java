@@ -36,6 +36,8 @@ public final class BatchBuilder {
     private final BitSet discardedRows = new BitSet();
     private int rowCount;
     private int internerCount;
+    private int maxRowCount = Integer.MAX_VALUE;
+    private Runnable onBatchFull = () -> {};
 
     public BatchBuilder(
             Source source, List<Column> columns, ValueCaster caster, ColumnBatch batch, Workspace workspace) {
@@ -46,8 +48,14 @@ public final class BatchBuilder {
         this.workspace = workspace;
         table = workspace.getTable();
         tokenizer = source.tokenizerFactory().createTokenizer(table, rejections);
-        table.clear(tokenizer.getMapping().fieldCount());
-        batch.clear();
+        startBatch();
+    }
+
+    /// Makes [#addRecords] finish the batch after each block that brings it to `maxRowCount` rows, run `onBatchFull`,
+    /// and continue with an empty batch.
+    public void limitRowCount(int maxRowCount, Runnable onBatchFull) {
+        this.maxRowCount = maxRowCount;
+        this.onBatchFull = onBatchFull;
     }
 
     /// Adds the records of a range that follows all earlier ranges.
@@ -57,6 +65,11 @@ public final class BatchBuilder {
             tokenizer.readRecords();
             if (table.isFull()) {
                 convertBlock();
+            }
+            if (rowCount >= maxRowCount) {
+                finishBatch();
+                onBatchFull.run();
+                startBatch();
             }
         }
     }
@@ -86,6 +99,15 @@ public final class BatchBuilder {
             }
             batch.retainRows(retainedRows, retainedRows.length);
         }
+    }
+
+    private void startBatch() {
+        table.clear(tokenizer.getMapping().fieldCount());
+        batch.clear();
+        writers.clear();
+        discardedRows.clear();
+        rowCount = 0;
+        internerCount = 0;
     }
 
     private void convertBlock() {

@@ -27,8 +27,9 @@ final class IntegerConverter implements FastConverter {
                 magnitude = Digits.parseDigits(buffer, end, end - start + sign);
                 values[block.firstRow() + row] = (magnitude ^ sign) - sign;
             }
-            block.deferredRows()[deferredCount] = row;
-            deferredCount += (int) ((magnitude | (maxValue - magnitude)) >>> 63);
+            if ((magnitude | (maxValue - magnitude)) < 0) {
+                block.deferredRows()[deferredCount++] = row;
+            }
         }
         return deferredCount;
     }

@@ -21,6 +21,7 @@ final class CsvTokenizer implements Tokenizer {
     private final RejectionLog rejections;
     private final CsvCursor cursor;
     private final DelimiterIndexer indexer;
+    private final int blockBytes;
     private byte[] buffer = new byte[0];
     private int limit;
 
@@ -31,6 +32,12 @@ final class CsvTokenizer implements Tokenizer {
         this.layout = layout;
         this.cursor = new CsvCursor(syntax);
         this.indexer = new DelimiterIndexer(syntax);
+        // Columns without a field take memory but no input, so they shorten the block that bounds a batch's growth.
+        blockBytes = BLOCK_BYTES
+                / Math.max(
+                        layout.mapping().fieldByColumn().length
+                                / layout.mapping().fieldCount(),
+                        1);
     }
 
     @Override
@@ -58,7 +65,7 @@ final class CsvTokenizer implements Tokenizer {
                 && syntax.isMaskable()
                 && !syntax.trimDoubleQuotes()) {
             int blockEnd =
-                    ByteSearch.findLast(buffer, start, Math.min(start + BLOCK_BYTES, limit), syntax.lineDelimiter()[0])
+                    ByteSearch.findLast(buffer, start, Math.min(start + blockBytes, limit), syntax.lineDelimiter()[0])
                             + 1;
             if (blockEnd > start && indexer.indexBlock(buffer, start, blockEnd, layout, table)) {
                 cursor.setInput(buffer, blockEnd, limit);
