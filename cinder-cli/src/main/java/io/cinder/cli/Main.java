@@ -2,8 +2,10 @@ package io.cinder.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.cli.bench.BenchCommand;
 import io.cinder.cli.command.ClusterCommand;
 import io.cinder.cli.command.CredentialsCommand;
+import io.cinder.cli.command.DemoCommand;
 import io.cinder.cli.command.LoadCommand;
 import io.cinder.cli.command.SqlCommand;
 import io.cinder.cli.support.Quantities;
@@ -35,6 +37,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             LoadCommand.class,
             SqlCommand.class,
+            DemoCommand.class,
+            BenchCommand.class,
             CredentialsCommand.class,
             GenerateCompletion.class,
         })

@@ -126,6 +126,13 @@ public final class LocalCluster {
         processes.forEach(LocalProcess::kill);
     }
 
+    /// Kills all processes, copies their data directories, and starts them again.
+    public void backUpDisks() {
+        killAll();
+        processes.forEach(LocalProcess::backUpDisk);
+        start();
+    }
+
     /// Returns the body of `GET /api/cluster` from the first node that answers, or a missing node if none does.
     public JsonNode fetchStatus() {
         return getNodes().stream()

@@ -170,8 +170,23 @@ public final class LocalProcess {
 
     /// Kills the process and deletes its data directory.
     public void wipeDisk() {
+        killWithDisk(DiskState.EMPTY);
+    }
+
+    /// Kills the process and copies its data directory, for a later restart with [DiskState#OLD].
+    public void backUpDisk() {
         kill();
-        Directories.deleteTree(getDataDirectory());
+        Directories.copyTree(getDataDirectory(), files.backupDirectory());
+    }
+
+    /// Kills the process and leaves its data directory in `state`.
+    public void killWithDisk(DiskState state) {
+        kill();
+        switch (state) {
+            case OWN -> {}
+            case OLD -> Directories.copyTree(files.backupDirectory(), getDataDirectory());
+            case EMPTY -> Directories.deleteTree(getDataDirectory());
+        }
     }
 
     public String readLogTail() {

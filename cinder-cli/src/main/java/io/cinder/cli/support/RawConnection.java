@@ -88,7 +88,7 @@ final class RawConnection implements AutoCloseable {
         if (headers.contains("connection:close")) {
             close();
         }
-        return new RawResponse(Integer.parseInt(statusLine.group(1)), new String(body, UTF_8));
+        return new RawResponse(Integer.parseInt(statusLine.group(1)), new String(body, UTF_8), System.nanoTime());
     }
 
     boolean isOpen() {

@@ -75,6 +75,16 @@ public final class RawHttpClient implements AutoCloseable {
         }
     }
 
+    /// Sends the whole request and closes the connection without reading a response.
+    public void sendAndDisconnect(RawRequest request) {
+        try (var connection = new RawConnection(url)) {
+            connection.startRequest(request, authorization, request.body().slice());
+            connection.finishRequest(request, ByteBuffer.allocate(0));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     /// Closes the idle connections. A later request opens a new one.
     @Override
     public void close() {

@@ -1,0 +1,122 @@
+package io.cinder.cli.bench;
+
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.DiskState;
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.cluster.TemporaryCluster;
+import io.cinder.cli.command.ConnectionOptions;
+import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.workload.SalesDatabase;
+import io.cinder.cli.workload.SalesTable;
+import io.cinder.cli.workload.Traffic;
+import io.cinder.client.ClientConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// `cinder bench`. A wrong answer fails the command; a missed target is only reported.
+@Command(
+        name = "bench",
+        description =
+                "Measure pushes and queries, and check every answer. Without --dir or --url, it starts a temporary cluster. The last line of output is JSON.")
+public final class BenchCommand extends BaseCommand {
+    @Mixin
+    BenchOptions options = new BenchOptions();
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(
+            names = "--coordinator-url",
+            split = ",",
+            paramLabel = "URL",
+            description = "With --url: HTTP URLs of the coordinators, whose CPU time then counts too.")
+    List<URI> coordinatorUrls = new ArrayList<>();
+
+    @Option(names = "--keep-data", description = "Keep the benchmark's database on an existing cluster.")
+    boolean keepData;
+
+    @Mixin
+    ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        options.checkValues();
+        if (connection.isSpecified()) {
+            return runBenchmark(connection.createClientConfig(), connection.openLocalCluster());
+        }
+        getErrorOutput().println("Starting a temporary cluster...");
+        try (var temporary = TemporaryCluster.start(clusterOptions)) {
+            int exitCode = 1;
+            try {
+                exitCode = runBenchmark(temporary.getCluster().getClientConfig(), Optional.of(temporary.getCluster()));
+                return exitCode;
+            } finally {
+                if (exitCode != 0) {
+                    getErrorOutput().println("Logs and data are kept in " + temporary.keepDirectory());
+                }
+            }
+        }
+    }
+
+    private int runBenchmark(ClientConfig config, Optional<LocalCluster> localCluster) {
+        List<URI> coordinators = localCluster
+                .map(cluster -> cluster.getCoordinators().stream()
+                        .map(LocalProcess::getHttpUrl)
+                        .toList())
+                .orElse(coordinatorUrls);
+        try (var monitor = new ClusterMonitor(config, coordinators);
+                var database = new SalesDatabase(config)) {
+            SalesTable table = database.createTable("sales", options.getShape(), options.seed);
+            var context = new BenchContext(options, database, table, monitor, localCluster, createReport(monitor));
+            if (options.diskState == DiskState.OLD) {
+                context.requireLocalCluster().backUpDisks();
+            }
+            warmUp(context);
+            getErrorOutput().printf("Running scenario %s in database %s...%n", options.scenario, database.getName());
+            options.scenario.run(context);
+            table.checkAllReplicas();
+            if (!keepData && database.getWrongAnswerCount() == 0) {
+                database.drop();
+            }
+            database.getFirstWrongAnswers().forEach(answer -> getOutput().println("Wrong answer: " + answer));
+            context.report().addExpectingZero("wrongAnswerCount", database.getWrongAnswerCount());
+            context.report().printTo(getOutput());
+            return database.getWrongAnswerCount() == 0 ? 0 : 1;
+        }
+    }
+
+    private void warmUp(BenchContext context) {
+        if (!options.warmup.isPositive()) {
+            return;
+        }
+        getErrorOutput().printf("Warming up for %d s...%n", options.warmup.toSeconds());
+        SalesTable table = context.database().createTable("warmup", options.getShape(), ~options.seed);
+        try (Traffic traffic = context.startTraffic(table, context.getNodeIndexes(), Long.MAX_VALUE)) {
+            traffic.runFor(options.warmup);
+        }
+        if (!context.monitor().waitUntilSettled()) {
+            getErrorOutput().println("The warm-up has not settled, so the measurement includes some of its work.");
+        }
+    }
+
+    private BenchReport createReport(ClusterMonitor monitor) {
+        var report = new BenchReport();
+        report.addSetting("scenario", options.scenario.toString());
+        report.addSetting("format", options.format.getOptionValue());
+        report.addSetting("batchBytes", options.getShape().batchBytes());
+        report.addSetting("bucketCount", options.getShape().bucketCount());
+        report.addSetting("clientCount", options.getClientCount());
+        report.addSetting("rate", options.pushesPerSecond);
+        report.addSetting("queryRate", options.queriesPerSecond);
+        report.addSetting("seed", options.seed);
+        report.addSetting("processCount", monitor.getProcessCount());
+        return report;
+    }
+}

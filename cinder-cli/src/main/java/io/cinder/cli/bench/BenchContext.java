@@ -1,0 +1,101 @@
+package io.cinder.cli.bench;
+
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.ProcessStatistics;
+import io.cinder.cli.support.RawResponse;
+import io.cinder.cli.workload.DashboardQuery;
+import io.cinder.cli.workload.RequestSample;
+import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.SalesDatabase;
+import io.cinder.cli.workload.SalesTable;
+import io.cinder.cli.workload.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/// What a scenario works with, and the steps that several scenarios share.
+///
+/// @param table the measured table, which starts empty
+/// @param localCluster absent for a cluster that is known only by its URLs
+record BenchContext(
+        BenchOptions options,
+        SalesDatabase database,
+        SalesTable table,
+        ClusterMonitor monitor,
+        Optional<LocalCluster> localCluster,
+        BenchReport report) {
+    /// The target for each replica of a settled cluster.
+    static final int MAX_SETTLED_SEGMENT_COUNT = 20;
+
+    private static final int REPLICA_READS_PER_SECOND = 2;
+    private static final int MAX_CATCH_UP_SECONDS = 30;
+    private static final int QUERY_WARMUP_COUNT = 20;
+    private static final int QUERY_REPEAT_COUNT = 21;
+
+    LocalCluster requireLocalCluster() {
+        return localCluster.orElseThrow(() -> new IllegalArgumentException(
+                "--scenario=%s needs a local cluster, not --url".formatted(options.scenario)));
+    }
+
+    List<Integer> getNodeIndexes() {
+        return IntStream.range(0, database.getNodeCount()).boxed().toList();
+    }
+
+    Traffic createTraffic(SalesTable target, List<Integer> nodeIndexes) {
+        return new Traffic(target, new Traffic.Config(nodeIndexes, options.duplicateRatio, options.requestTimeout));
+    }
+
+    /// Starts the pushes and queries that the options describe.
+    Traffic startTraffic(SalesTable target, List<Integer> nodeIndexes, long maxPushCount) {
+        Traffic traffic = createTraffic(target, nodeIndexes);
+        if (options.isOpenLoop()) {
+            traffic.startOpenLoopPushes(options.pushesPerSecond, maxPushCount);
+        } else {
+            traffic.startClosedLoopPushes(options.getClientCount(), maxPushCount);
+        }
+        traffic.startQueries(options.queriesPerSecond);
+        return traffic;
+    }
+
+    /// Starts unlimited traffic on the measured table, through all nodes.
+    Traffic startTraffic() {
+        return startTraffic(table, getNodeIndexes(), Long.MAX_VALUE);
+    }
+
+    /// Runs `recovery` while each replica number is read, and reports how long the replicas take to catch up.
+    void measureRecovery(Runnable recovery) {
+
+        try (Traffic reads = createTraffic(table, List.of(0))) {
+            IntStream.range(0, database.getReplicaCount())
+                    .forEach(replicaNumber ->
+                            reads.startQueries(REPLICA_READS_PER_SECOND, OptionalInt.of(replicaNumber)));
+            long startNanos = System.nanoTime();
+            recovery.run();
+            requireLocalCluster().waitUntilCaughtUp();
+            report.addWithMaximum("catchUpSeconds", (System.nanoTime() - startNanos) / 1e9, MAX_CATCH_UP_SECONDS);
+        }
+    }
+
+    /// Returns the median latency of `query`, run by one client on each node in turn.
+    double measureQueryMillis(SalesTable target, DashboardQuery query) {
+        List<RequestSample> samples = new ArrayList<>();
+        for (int index = 0; index < QUERY_WARMUP_COUNT + QUERY_REPEAT_COUNT; index++) {
+            long startNanos = System.nanoTime();
+            RawResponse response = target.sendQuery(query, index, OptionalInt.empty(), options.requestTimeout)
+                    .requireSuccess("Query " + query);
+            samples.add(new RequestSample(startNanos, startNanos, response.endNanos(), 0, 0));
+        }
+        return new RequestSamples(samples.subList(QUERY_WARMUP_COUNT, samples.size())).getPercentileMillis(50);
+    }
+
+    void reportPeakMemory() {
+        localCluster.ifPresent(cluster -> report.addFigure(
+                "peakResidentMb",
+                cluster.getProcesses().stream()
+                                .mapToLong(process -> ProcessStatistics.getPeakResidentBytes(process.getPid()))
+                                .sum()
+                        / 1e6));
+    }
+}

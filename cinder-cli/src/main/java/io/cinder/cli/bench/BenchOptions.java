@@ -1,0 +1,139 @@
+package io.cinder.cli.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinder.cli.cluster.DiskState;
+import io.cinder.cli.support.Quantities;
+import io.cinder.cli.workload.BodyFormat;
+import io.cinder.cli.workload.SalesTable;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/// The workload options of `cinder bench`. Releases are compared through them, so their names and defaults are fixed.
+final class BenchOptions {
+    private static final long MAX_BATCH_BYTES = 1_000_000_000;
+
+    @Option(names = "--scenario", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+    Scenario scenario = Scenario.STEADY;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "Format of the batches: csv or json.")
+    BodyFormat format = BodyFormat.CSV;
+
+    @Option(
+            names = "--batch-size",
+            paramLabel = "SIZE",
+            converter = Quantities.SizeConverter.class,
+            description = "Size of each batch. The scenario sets the default; steady: 1MB.")
+    @Nullable
+    Long batchBytes;
+
+    @Option(names = "--buckets", paramLabel = "COUNT", description = "Buckets of the table; steady: 32.")
+    @Nullable
+    Integer bucketCount;
+
+    @Option(names = "--clients", paramLabel = "COUNT", description = "Concurrent closed-loop clients; steady: 8.")
+    @Nullable
+    Integer clientCount;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "PER_SECOND",
+            description = "Push open-loop at this rate. With 0, the clients saturate the cluster.")
+    double pushesPerSecond;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            description = "Length of the measurement, or of each of its phases; steady: 30s.")
+    @Nullable
+    Duration duration;
+
+    @Option(
+            names = "--total-size",
+            paramLabel = "SIZE",
+            converter = Quantities.SizeConverter.class,
+            description = "Push this much instead of for a duration (steady and tiny-loads).")
+    @Nullable
+    Long totalBytes;
+
+    @Option(names = "--query-rate", paramLabel = "PER_SECOND", description = "Rate of dashboard queries.")
+    double queriesPerSecond = 10;
+
+    @Option(names = "--duplicate-ratio", paramLabel = "RATIO", description = "Share of batches that are sent twice.")
+    double duplicateRatio = 0.02;
+
+    @Option(
+            names = "--warmup",
+            defaultValue = "20s",
+            paramLabel = "DURATION",
+            description = "Unmeasured load on another table first.")
+    Duration warmup = Duration.ZERO;
+
+    @Option(
+            names = "--request-timeout",
+            defaultValue = "10s",
+            paramLabel = "DURATION",
+            description = "When a client retries a push or abandons a query.")
+    Duration requestTimeout = Duration.ZERO;
+
+    @Option(
+            names = "--disk",
+            paramLabel = "STATE",
+            description = "Disk after kill-node and kill-leader: own, old or empty.")
+    DiskState diskState = DiskState.OWN;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "NUMBER",
+            showDefaultValue = Visibility.NEVER,
+            description = "Seed of the data; random by default.")
+    long seed = new Random().nextInt(Integer.MAX_VALUE);
+
+    void checkValues() {
+        long size = requireNonNullElse(batchBytes, scenario.batchBytes);
+        checkArgument(
+                size > 0 && size <= MAX_BATCH_BYTES, "--batch-size=%s is outside 1..%s bytes", size, MAX_BATCH_BYTES);
+        checkArgument(getClientCount() > 0, "--clients=%s is not positive", clientCount);
+        checkArgument(
+                pushesPerSecond >= 0 && queriesPerSecond >= 0,
+                "--rate=%s or --query-rate=%s is negative",
+                pushesPerSecond,
+                queriesPerSecond);
+        checkArgument(
+                duplicateRatio >= 0 && duplicateRatio <= 1, "--duplicate-ratio=%s is outside 0..1", duplicateRatio);
+        checkArgument(
+                totalBytes == null
+                        || (duration == null && (scenario == Scenario.STEADY || scenario == Scenario.TINY_LOADS)),
+                "--total-size excludes --duration, and applies only to the scenarios steady and tiny-loads");
+    }
+
+    SalesTable.Shape getShape() {
+        return new SalesTable.Shape(
+                requireNonNullElse(bucketCount, scenario.bucketCount),
+                format,
+                Math.toIntExact(requireNonNullElse(batchBytes, scenario.batchBytes)));
+    }
+
+    int getClientCount() {
+        return requireNonNullElse(clientCount, scenario.clientCount);
+    }
+
+    Duration getDuration() {
+        return requireNonNullElse(duration, scenario.duration);
+    }
+
+    OptionalLong getPushCount() {
+        return totalBytes == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.ceilDiv(totalBytes, getShape().batchBytes()));
+    }
+
+    boolean isOpenLoop() {
+        return pushesPerSecond > 0;
+    }
+}

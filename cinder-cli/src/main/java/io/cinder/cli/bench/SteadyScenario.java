@@ -1,0 +1,91 @@
+package io.cinder.cli.bench;
+
+import com.google.common.base.CaseFormat;
+import io.cinder.cli.workload.DashboardQuery;
+import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.Traffic;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/// Load without faults: latency, throughput and CPU cost, then queries and stored bytes of the settled table.
+record SteadyScenario(BenchContext context) {
+    private static final int MAX_OPEN_LOOP_PUSH_P99_MILLIS = 50;
+    private static final int MAX_OPEN_LOOP_QUERY_P99_MILLIS = 100;
+
+    void run() {
+        BenchReport report = context.report();
+        ClusterMonitor.Metrics before = context.monitor().fetchAllMetrics();
+        Duration clientCpuBefore = getClientCpuTime();
+        Traffic traffic = runTraffic();
+        Duration clientCpuTime = getClientCpuTime().minus(clientCpuBefore);
+        long endNanos = System.nanoTime();
+        boolean settled = context.monitor().waitUntilSettled();
+        double settleSeconds = (System.nanoTime() - endNanos) / 1e9;
+        ClusterMonitor.Metrics after = context.monitor().fetchAllMetrics();
+
+        reportRequests(traffic);
+        double inputMegabytes = traffic.getPushes().getMegabytes();
+        double cpuSeconds = after.getCpuSeconds() - before.getCpuSeconds();
+        report.addFigure("serverCpuSeconds", cpuSeconds);
+        report.addFigure("mbPerCpuSecond", inputMegabytes / cpuSeconds);
+        report.addFigure("clientCpuSeconds", clientCpuTime.toMillis() / 1e3);
+        report.addWithMinimum("settled", settled ? 1 : 0, 1);
+        report.addFigure("settleSeconds", settleSeconds);
+        report.addWithMaximum(
+                "maxSegmentsPerReplica", after.getMaxSegmentCount(), BenchContext.MAX_SETTLED_SEGMENT_COUNT);
+        double storedMegabytes = (after.getStoredMegabytes() - before.getStoredMegabytes())
+                / context.database().getReplicaCount();
+        report.addFigure("storedMbPerCopy", storedMegabytes);
+        report.addFigure("storedToInputRatio", storedMegabytes / inputMegabytes);
+        for (DashboardQuery query : DashboardQuery.values()) {
+            report.addFigure(
+                    CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, query.name()) + "QueryMs",
+                    context.measureQueryMillis(context.table(), query));
+        }
+        context.reportPeakMemory();
+    }
+
+    private Traffic runTraffic() {
+        OptionalLong pushCount = context.options().getPushCount();
+        try (Traffic traffic =
+                context.startTraffic(context.table(), context.getNodeIndexes(), pushCount.orElse(Long.MAX_VALUE))) {
+            pushCount.ifPresentOrElse(
+                    traffic::waitForPushes,
+                    () -> traffic.runFor(context.options().getDuration()));
+            return traffic;
+        }
+    }
+
+    private void reportRequests(Traffic traffic) {
+        BenchReport report = context.report();
+        RequestSamples pushes = traffic.getPushes();
+        report.addCount("loadCount", pushes.getCount());
+        report.addFigure("inputMb", pushes.getMegabytes());
+        report.addFigure("elapsedSeconds", pushes.getElapsedSeconds());
+        report.addFigure("loadsPerSecond", pushes.getRatePerSecond());
+        report.addFigure("mbPerSecond", pushes.getMegabytes() / pushes.getElapsedSeconds());
+        report.addFigure("pushP50Ms", pushes.getPercentileMillis(50));
+        reportTailLatency("pushP99Ms", pushes, MAX_OPEN_LOOP_PUSH_P99_MILLIS);
+        report.addFigure("pushMaxMs", pushes.getPercentileMillis(100));
+        report.addCount("duplicateCount", traffic.getDuplicateCount());
+        report.addExpectingZero("retryCount", pushes.getFailureCount());
+        RequestSamples queries = traffic.getQueries();
+        report.addCount("queryCount", queries.getCount());
+        report.addFigure("queryP50Ms", queries.getPercentileMillis(50));
+        reportTailLatency("queryP99Ms", queries, MAX_OPEN_LOOP_QUERY_P99_MILLIS);
+        report.addExpectingZero("failedQueryCount", queries.getFailureCount());
+    }
+
+    private static Duration getClientCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    /// At saturation, latency follows from the number of clients, so only open-loop runs have a target.
+    private void reportTailLatency(String name, RequestSamples samples, int maxOpenLoopMillis) {
+        if (context.options().isOpenLoop()) {
+            context.report().addWithMaximum(name, samples.getPercentileMillis(99), maxOpenLoopMillis);
+        } else {
+            context.report().addFigure(name, samples.getPercentileMillis(99));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.cinder.cli.command;
+
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.cluster.TemporaryCluster;
+import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.support.TextTable;
+import io.cinder.cli.support.Waits;
+import io.cinder.cli.workload.BodyFormat;
+import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.SalesDatabase;
+import io.cinder.cli.workload.SalesTable;
+import io.cinder.cli.workload.SalesTotal;
+import io.cinder.cli.workload.Traffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+
+/// `cinder demo`.
+@Command(
+        name = "demo",
+        description =
+                "Push sales with blind retries to a temporary cluster while queries run and a node is killed, then compare the totals.")
+public final class DemoCommand extends BaseCommand {
+    /// About 2 MB a second, which a laptop sustains while seven JVMs start.
+    private static final SalesTable.Shape SHAPE = new SalesTable.Shape(32, BodyFormat.CSV, 100_000);
+
+    private static final int PUSHES_PER_SECOND = 20;
+    private static final int QUERIES_PER_SECOND = 10;
+    private static final double DUPLICATE_RATIO = 0.3;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
+
+    @Override
+    public Integer call() throws IOException {
+        var options = new ClusterOptions();
+        // The demo ends before the optimizing compiler would repay its CPU time.
+        options.jvmOptions.add("-XX:TieredStopAtLevel=1");
+        getOutput()
+                .printf(
+                        "Starting %d coordinators and %d nodes as separate processes...%n",
+                        options.coordinatorCount, options.nodeCount);
+        try (var temporary = TemporaryCluster.start(options);
+                var database = new SalesDatabase(temporary.getCluster().getClientConfig())) {
+            SalesTable table = database.createTable("sales", SHAPE, new Random().nextLong());
+            runTraffic(temporary.getCluster(), table);
+            table.checkAllReplicas();
+            return compareTotals(database, table) ? 0 : 1;
+        }
+    }
+
+    private void runTraffic(LocalCluster cluster, SalesTable table) {
+        List<Integer> nodeIndexes =
+                IntStream.range(0, cluster.getNodes().size()).boxed().toList();
+        LocalProcess node = cluster.getNodes().getLast();
+        var traffic = new Traffic(table, new Traffic.Config(nodeIndexes, DUPLICATE_RATIO, REQUEST_TIMEOUT));
+        try (traffic) {
+            getOutput()
+                    .printf(
+                            "Pushing %d sales batches and running %d queries a second...%n",
+                            PUSHES_PER_SECOND, QUERIES_PER_SECOND);
+            traffic.startOpenLoopPushes(PUSHES_PER_SECOND, Long.MAX_VALUE);
+            traffic.startQueries(QUERIES_PER_SECOND);
+            Waits.sleepFor(PHASE_DURATION);
+            getOutput()
+                    .printf(
+                            "Killing %s with SIGKILL after %d batches...%n",
+                            node, traffic.getPushes().getCount());
+            node.kill();
+            Waits.sleepFor(PHASE_DURATION);
+            getOutput()
+                    .printf(
+                            "Restarting %s after %d batches...%n",
+                            node, traffic.getPushes().getCount());
+            cluster.start();
+            Waits.sleepFor(PHASE_DURATION);
+        }
+        RequestSamples pushes = traffic.getPushes();
+        RequestSamples queries = traffic.getQueries();
+        getOutput()
+                .printf(
+                        "%n%d batches, with %d retries after a failure and %d duplicates. %d query answers checked.%n%n",
+                        pushes.getCount(),
+                        pushes.getFailureCount(),
+                        traffic.getDuplicateCount(),
+                        queries.getCount() - queries.getFailureCount());
+    }
+
+    private boolean compareTotals(SalesDatabase database, SalesTable table) {
+        SalesTotal expected = table.getAcknowledgedTotal();
+        var totals = new TextTable(List.of("Totals", "COUNT(*)", "SUM(amount)"));
+        totals.addRow(List.of("Expected", expected.rowCount(), expected.getAmount()));
+        boolean matching = database.getWrongAnswerCount() == 0;
+        for (int replicaNumber = 0; replicaNumber < database.getReplicaCount(); replicaNumber++) {
+            SalesTotal actual = table.fetchTotal(replicaNumber);
+            totals.addRow(List.of("Actual, replica " + replicaNumber, actual.rowCount(), actual.getAmount()));
+            matching &= actual.equals(expected);
+        }
+        totals.printTo(getOutput());
+        database.getFirstWrongAnswers().forEach(answer -> getOutput().println("Wrong answer: " + answer));
+        getOutput()
+                .printf(
+                        "%n%s%n",
+                        matching
+                                ? "The totals match: every batch was loaded exactly once."
+                                : "FAILED: an answer was wrong.");
+        return matching;
+    }
+}

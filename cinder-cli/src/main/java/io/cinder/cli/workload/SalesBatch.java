@@ -1,0 +1,36 @@
+package io.cinder.cli.workload;
+
+import java.nio.ByteBuffer;
+import java.util.Queue;
+
+/// A generated batch. Closing it returns its body's memory to the generator.
+public final class SalesBatch implements AutoCloseable {
+    private final long index;
+    private final ByteBuffer body;
+    private final BatchTotals totals;
+    private final Queue<ByteBuffer> freeBuffers;
+
+    SalesBatch(long index, ByteBuffer body, BatchTotals totals, Queue<ByteBuffer> freeBuffers) {
+        this.index = index;
+        this.body = body;
+        this.totals = totals;
+        this.freeBuffers = freeBuffers;
+    }
+
+    public long getIndex() {
+        return index;
+    }
+
+    public ByteBuffer getBody() {
+        return body.asReadOnlyBuffer();
+    }
+
+    BatchTotals getTotals() {
+        return totals;
+    }
+
+    @Override
+    public void close() {
+        freeBuffers.add(body);
+    }
+}
