@@ -25,13 +25,8 @@ sealed interface KeyField {
     /// A value's distance from the column's minimum. A width of 64 is valid only as the first field of a word.
     record Offset(long[] values, long min, int bitWidth) implements KeyField {
         static Offset ofSigned(long[] values, int count) {
-            long min = Long.MAX_VALUE;
-            long max = Long.MIN_VALUE;
-            for (int row = 0; row < count; row++) {
-                min = Math.min(min, values[row]);
-                max = Math.max(max, values[row]);
-            }
-            return new Offset(values, min, Long.SIZE - Long.numberOfLeadingZeros(max - min));
+            ValueRange range = ValueRange.of(values, count);
+            return new Offset(values, range.min(), Long.SIZE - Long.numberOfLeadingZeros(range.getSpan()));
         }
 
         static Offset ofUnsigned(long[] values) {

@@ -34,21 +34,11 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
         if (count == 0) {
             return;
         }
-        long min = values[0];
-        long max = min;
-        for (int index = 1; index < count; index++) {
-            long value = values[index];
-            if (value < min) {
-                min = value;
-            }
-            if (value > max) {
-                max = value;
-            }
-        }
-        output.writeSignedVarint(min);
-        output.writeVarint(max - min);
-        if (min != max) {
-            writeBits(values, count, min, max - min, output);
+        ValueRange range = ValueRange.of(values, count);
+        output.writeSignedVarint(range.min());
+        output.writeVarint(range.getSpan());
+        if (range.getSpan() != 0) {
+            writeBits(values, count, range.min(), range.getSpan(), output);
         }
     }
 

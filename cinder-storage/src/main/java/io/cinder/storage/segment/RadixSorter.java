@@ -8,7 +8,7 @@ import java.util.Arrays;
 /// one array. Runs that tie on those bits are then sorted by the remaining ones.
 final class RadixSorter {
     private static final int MAX_DIGIT_BITS = 11;
-    private static final int MAX_PASS_COUNT = 4;
+    private static final int MAX_PASS_COUNT = 3;
     private static final int INSERTION_SORT_LIMIT = 48;
 
     private final int[] digitOffsets = new int[1 << MAX_DIGIT_BITS];

@@ -1,0 +1,42 @@
+# Segment codec
+
+## Problem
+
+One format has to serve a 6-row segment of a 4 KB push, a 300-row segment of a 1 MB push and a merged segment of
+millions of rows. Sorting and encoding run once per load and again in every merge, so together they cost more CPU
+than parsing does.
+
+## Decisions
+
+- **Row groups of up to 65,536 rows, each with its own dictionaries.** One dictionary per segment would be smaller,
+  but a merge could not write its first row before it had read every input dictionary, and a selective query would
+  decode all of it.
+- **A merge is a radix sort, not a tournament tree.** It reuses the sorter and the encoder of the load path, so there
+  is one implementation of row order. To bound memory it reads blocks from the input with the lowest last key, and
+  writes the rows up to that key.
+- **Every dictionary is sorted and distinct**, also for unique strings. A second, plain encoding would skip one sort,
+  but a merge of tiny segments cannot tell unique strings from repeated ones before it sorts them, and every reader
+  would need two paths. Not built.
+- **No tablet or transaction ID in the bytes**, so that encoding does not wait for the begin entry.
+
+## Measurements
+
+Sales rows from eight sources, 32 buckets, one thread, best of 8 to 25 rounds, in ns of thread CPU per row (a row is
+103 CSV bytes). Other builds ran on the machine: the first version alone measured from 73 to 87, 95 to 114 and 117 to
+157, and one run with the vector kernel 106, 144 and 209. So the profile shares say more than the times do.
+
+| Version | Encode a 1 MB batch | Merge 32 x 303 rows | Merge 8 x 9,700 rows |
+|---|---|---|---|
+| First version | 73.5 | 94.7 | 116.6 |
+| Bucket by a 32-bit multiply in place of `unsignedMultiplyHigh` (reverted) | 77.7 | 95.8 | 137.1 |
+| Vector API min/max, and 3 radix passes before ties in place of 4 | 64.4 | 91.6 | 124.0 |
+
+Min/max fell from 12% of the encoder's profile to under 4%, and the radix passes from 10% to 8%. The rest is flat:
+the gather is 17%, and nothing else is above 9%.
+
+A wrong guess: the first profile charged 12% to partitioning, in a table without partitions. Those were cache misses
+on the first touch of a cold batch, attributed to the next method; with a warm batch it is 2%.
+
+Sizes: 16.5 bytes per row in 303-row segments, 19.1 merged with the version column, and 54 in the segments of a
+40-row batch. A 4 MB batch encoded at 142 ns per row in a run where a 1 MB batch took 87, so loads are cut into small
+chunks.
