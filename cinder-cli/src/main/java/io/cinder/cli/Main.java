@@ -9,6 +9,7 @@ import io.cinder.cli.command.DemoCommand;
 import io.cinder.cli.command.LoadCommand;
 import io.cinder.cli.command.SqlCommand;
 import io.cinder.cli.support.Quantities;
+import io.cinder.cli.verify.VerifyCommand;
 import io.cinder.client.ClientException;
 import io.cinder.core.error.CinderException;
 import java.io.IOException;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             SqlCommand.class,
             DemoCommand.class,
             BenchCommand.class,
+            VerifyCommand.class,
             CredentialsCommand.class,
             GenerateCompletion.class,
         })

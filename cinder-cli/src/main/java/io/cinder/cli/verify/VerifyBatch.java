@@ -1,0 +1,60 @@
+package io.cinder.cli.verify;
+
+import io.cinder.cli.history.Digest;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/// Rows for the verified table. Each carries its batch's ID and a random value, so one aggregate query shows which
+/// batches are visible, and whether each is whole.
+///
+/// @param csvRows one line per row, with its terminator
+record VerifyBatch(long id, List<String> csvRows, Digest digest) {
+    static final String DATABASE = "verify";
+    static final String TABLE = "batch_rows";
+    static final String CREATE_TABLE = """
+            CREATE TABLE IF NOT EXISTS batch_rows (
+              batch_id BIGINT NOT NULL, load_date DATE NOT NULL, random_value BIGINT NOT NULL, filler VARCHAR(64))
+            DUPLICATE KEY (batch_id) PARTITION BY date_trunc('day', load_date)
+            DISTRIBUTED BY HASH (random_value) BUCKETS 8
+            """;
+
+    private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 1);
+
+    /// Each batch spans two days, and the days advance, so that partitions are also created during faults.
+    private static final int BATCHES_PER_DAY = 500;
+
+    private static final int MAX_SMALL_ROW_COUNT = 200;
+
+    /// About 5 MB, which the loader handles in several chunks.
+    private static final int LARGE_ROW_COUNT = 60_000;
+
+    private static final double LARGE_PROBABILITY = 0.01;
+
+    /// Returns at least two rows, so that the body has a row boundary at which to truncate it.
+    static VerifyBatch generateRandom(long id, RandomGenerator random) {
+        int rowCount =
+                random.nextDouble() < LARGE_PROBABILITY ? LARGE_ROW_COUNT : random.nextInt(2, MAX_SMALL_ROW_COUNT);
+        long[] values = random.longs(rowCount, 0, 1L << 40).toArray();
+        List<String> rows = LongStream.of(values)
+                .mapToObj(value -> id + "," + FIRST_DATE.plusDays(id / BATCHES_PER_DAY + value % 2) + "," + value + ","
+                        + Long.toHexString(value).repeat(5) + "\n")
+                .toList();
+        return new VerifyBatch(
+                id, rows, new Digest(rowCount, LongStream.of(values).sum()));
+    }
+
+    static String formatDigestQuery(long minBatchId) {
+        return "SELECT batch_id, COUNT(*), SUM(random_value) FROM %s WHERE batch_id >= %d GROUP BY batch_id"
+                .formatted(TABLE, minBatchId);
+    }
+
+    static String formatLabel(long batchId) {
+        return "batch-" + batchId;
+    }
+
+    String formatCsv() {
+        return String.join("", csvRows);
+    }
+}

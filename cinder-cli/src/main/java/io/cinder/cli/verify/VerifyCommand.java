@@ -1,0 +1,163 @@
+package io.cinder.cli.verify;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.TemporaryCluster;
+import io.cinder.cli.history.Findings;
+import io.cinder.cli.history.HistoryChecker;
+import io.cinder.cli.history.HistoryEvent;
+import io.cinder.cli.history.HistoryFile;
+import io.cinder.cli.history.Promise;
+import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.support.TaskGroup;
+import io.cinder.cli.support.TextTable;
+import io.cinder.client.CinderClient;
+import io.cinder.core.error.CinderException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// `cinder verify`.
+@Command(
+        name = "verify",
+        description =
+                "Run loads and queries on a temporary cluster while its processes fail, record every request and response, and check that history against each promise.")
+public final class VerifyCommand extends BaseCommand {
+    @Option(
+            names = "--duration",
+            defaultValue = "60s",
+            paramLabel = "DURATION",
+            description = "How long to start new faults.")
+    Duration duration = Duration.ZERO;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "NUMBER",
+            showDefaultValue = Visibility.NEVER,
+            description = "Seed of the faults and the clients; random by default.")
+    long seed = new Random().nextInt(Integer.MAX_VALUE);
+
+    @Option(names = "--faults", split = ",", paramLabel = "NAME", description = "Faults to inject.")
+    List<FaultKind> faultKinds = new ArrayList<>(List.of(FaultKind.values()));
+
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description = "Where to write the history. By default, it is kept only after a violation.")
+    @Nullable
+    Path historyPath;
+
+    @Option(names = "--check", paramLabel = "FILE", description = "Check an existing history, and run nothing.")
+    @Nullable
+    Path existingHistoryPath;
+
+    @Mixin
+    ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        if (existingHistoryPath != null) {
+            return checkHistory(existingHistoryPath) ? 0 : 1;
+        }
+        checkArgument(
+                Math.min(clusterOptions.nodeCount, clusterOptions.coordinatorCount) >= ReadWorkload.REPLICA_COUNT,
+                "--nodes and --coordinators must be at least %s to tolerate a fault",
+                ReadWorkload.REPLICA_COUNT);
+        getOutput().printf("Starting a temporary cluster; --seed %d%n", seed);
+        try (var temporary = TemporaryCluster.start(clusterOptions)) {
+            Path path = Objects.requireNonNullElse(
+                    historyPath, temporary.getCluster().getDirectory().resolve("history.jsonl"));
+            try (var history = new HistoryFile(path)) {
+                recordHistory(new VerifyContext(temporary.getCluster(), history));
+            }
+            temporary.getCluster().killAll();
+            if (checkHistory(path)) {
+                return 0;
+            }
+            getOutput().printf("The history is in %s; logs and data are in %s%n", path, temporary.keepDirectory());
+            return 1;
+        }
+    }
+
+    private void recordHistory(VerifyContext context) {
+        try (var client = new CinderClient(context.getCluster().getClientConfig())) {
+            client.executeQuery(null, "CREATE DATABASE IF NOT EXISTS " + VerifyBatch.DATABASE);
+            client.executeQuery(VerifyBatch.DATABASE, VerifyBatch.CREATE_TABLE);
+        }
+        long startNanos = System.nanoTime();
+        var readers = new ReadWorkload(context);
+        try {
+            runUnderFaults(context, List.of(new PushWorkload(context), readers));
+            readers.readFinalState();
+        } catch (CinderException | UncheckedIOException failure) {
+            context.recordEvent(
+                    startNanos, interval -> new HistoryEvent.Stall(interval, String.valueOf(failure.getMessage())));
+        }
+    }
+
+    private void runUnderFaults(VerifyContext context, List<Workload> workloads) {
+        var random = new SplittableRandom(seed);
+        var faults = new FaultInjector(
+                context,
+                random.split(),
+                description -> getOutput().printf("After %d batches: %s%n", context.getLastBatchId(), description));
+        try (var clients = new TaskGroup()) {
+            try {
+                workloads.forEach(workload -> workload.startClients(clients, random.split()));
+                faults.injectFaults(faultKinds, duration);
+            } finally {
+                context.stopClients();
+            }
+        }
+    }
+
+    private boolean checkHistory(Path path) throws IOException {
+        List<HistoryEvent> events = HistoryFile.readEvents(path);
+        Findings findings = HistoryChecker.checkHistory(events);
+        getOutput()
+                .printf(
+                        "%nEvents: %s%n%n",
+                        events.stream()
+                                .collect(Collectors.groupingBy(
+                                        VerifyCommand::classifyEvent, TreeMap::new, Collectors.counting())));
+        var table = new TextTable(List.of("Promise", "Statement", "Checks", "Violations"));
+        for (Promise promise : Promise.values()) {
+            table.addRow(List.of(
+                    promise,
+                    promise.getStatement(),
+                    findings.getCheckCount(promise),
+                    findings.getViolationCount(promise)));
+        }
+        table.printTo(getOutput());
+        getOutput().println();
+        findings.getExamples().forEach(getOutput()::println);
+        Set<Promise> violated = findings.getViolatedPromises();
+        getOutput()
+                .println(
+                        violated.isEmpty()
+                                ? "PASSED: the history keeps every promise."
+                                : "FAILED: the history violates " + violated);
+        return violated.isEmpty();
+    }
+
+    private static String classifyEvent(HistoryEvent event) {
+        return event instanceof HistoryEvent.Write write
+                ? "Write " + write.answer()
+                : event.getClass().getSimpleName();
+    }
+}

@@ -1,0 +1,60 @@
+package io.cinder.cli.verify;
+
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.history.HistoryEvent;
+import io.cinder.cli.history.HistoryFile;
+import io.cinder.cli.history.Interval;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/// The cluster under test and the history that its clients and faults write. Thread-safe.
+final class VerifyContext {
+    private final LocalCluster cluster;
+    private final HistoryFile history;
+    private final AtomicLong lastBatchId = new AtomicLong();
+    private final AtomicLong latestCommitStartNanos = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong latestReadStartNanos = new AtomicLong(Long.MIN_VALUE);
+    private volatile boolean running = true;
+
+    VerifyContext(LocalCluster cluster, HistoryFile history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    long allocateBatchId() {
+        return lastBatchId.incrementAndGet();
+    }
+
+    long getLastBatchId() {
+        return lastBatchId.get();
+    }
+
+    /// Returns whether clients should start further operations.
+    boolean isRunning() {
+        return running;
+    }
+
+    void stopClients() {
+        running = false;
+    }
+
+    /// Records an operation that started at the `System.nanoTime` value `startNanos` and has just ended.
+    void recordEvent(long startNanos, Function<Interval, HistoryEvent> createEvent) {
+        HistoryEvent event = createEvent.apply(history.toInterval(startNanos, System.nanoTime()));
+        history.appendEvent(event);
+        if (event instanceof HistoryEvent.Write write && write.answer() == HistoryEvent.Answer.COMMITTED) {
+            latestCommitStartNanos.accumulateAndGet(startNanos, Math::max);
+        } else if (event instanceof HistoryEvent.Read) {
+            latestReadStartNanos.accumulateAndGet(startNanos, Math::max);
+        }
+    }
+
+    /// Returns whether a load and a query that started after `nanoTime` have succeeded.
+    boolean hasProgressedSince(long nanoTime) {
+        return latestCommitStartNanos.get() > nanoTime && latestReadStartNanos.get() > nanoTime;
+    }
+}
