@@ -29,6 +29,9 @@ public final class LoadPipeline {
     /// How many chunks a decompressor may run ahead of replication. One decompressor cannot keep more tasks busy.
     private static final int DECOMPRESSED_CHUNK_COUNT = 4;
 
+    /// A chunk with fewer input bytes per column value is encoded in several batches.
+    private static final int MIN_BYTES_PER_VALUE = 6;
+
     private static final InputPart NO_INPUT = new InputPart(List.of(), 0, false);
 
     private record Target(RecordSplitter splitter, TableSchema schema, RowTally tally, SegmentBuffer segments) {}
@@ -193,7 +196,8 @@ public final class LoadPipeline {
                 advance();
             });
         }
-        return new TaskResult(step, workspace.encodeChunk(step.chunk(), taskTarget.schema()));
+        int maxValueCount = context.config().chunkBytes() / MIN_BYTES_PER_VALUE;
+        return new TaskResult(step, workspace.encodeChunk(step.chunk(), taskTarget.schema(), maxValueCount));
     }
 
     /// Lets the next task use the reader. Only the first call for a task has an effect.
@@ -228,7 +232,7 @@ public final class LoadPipeline {
     }
 
     private void writeChunk(Target target, EncodedChunk chunk, boolean isLast) {
-        target.tally().addChunk(chunk.parseResult(), chunk.rowCount());
+        target.tally().addChunk(chunk.parseResult(), chunk.countRows());
         if (isLast) {
             target.tally().checkFilterRatio();
         }

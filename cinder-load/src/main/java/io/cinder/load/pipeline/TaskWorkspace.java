@@ -7,6 +7,8 @@ import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.ParseResult;
 import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.EncodedSegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -37,15 +39,22 @@ final class TaskWorkspace {
         return buffer;
     }
 
-    EncodedChunk encodeChunk(InputChunk chunk, TableSchema schema) {
+    /// @param maxValueCount bounds the batch, because a few bytes of input can stand for a row with hundreds of columns
+    EncodedChunk encodeChunk(InputChunk chunk, TableSchema schema, int maxValueCount) {
         List<DataType> types = schema.getColumnTypes();
         if (!types.equals(batchTypes)) {
             batchTypes = types;
             batch = ColumnBatch.create(types, 0);
         }
-        ParseResult parseResult = parser.parseChunk(chunk, batch);
-        int rowCount = batch.getRowCount();
-        boolean isLoadable = rowCount > 0 && parseResult.fatalError() == null;
-        return new EncodedChunk(parseResult, rowCount, isLoadable ? encoder.encodeBatch(schema, batch) : List.of());
+        List<EncodedSegment> segments = new ArrayList<>();
+        Runnable encodeBatch = () -> {
+            if (batch.getRowCount() > 0) {
+                segments.addAll(encoder.encodeBatch(schema, batch));
+            }
+        };
+        ParseResult parseResult =
+                parser.parseChunk(chunk, batch, Math.ceilDiv(maxValueCount, types.size()), encodeBatch);
+        encodeBatch.run();
+        return new EncodedChunk(parseResult, segments);
     }
 }

@@ -38,30 +38,20 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        var result = new CompletableFuture<PushReport>();
-        scheduler.execute(() -> {
+        return Futures.callOnEventLoop(scheduler, () -> {
             metrics.recordStart();
-            Futures.addCallback(
-                    new PushAttempt(loader, attemptTracker, request, body).start(),
-                    scheduler,
-                    report -> {
+            return new PushAttempt(loader, attemptTracker, request, body)
+                    .start()
+                    .thenApply(report -> {
                         metrics.recordReport(report);
                         logFailure(request, report);
-                        result.complete(report);
-                    },
-                    result::completeExceptionally);
+                        return report;
+                    });
         });
-        return result;
     }
 
     public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
-        var result = new CompletableFuture<GetLabelState.Response>();
-        scheduler.execute(() -> Futures.addCallback(
-                loader.transactions().getLabelState(databaseName, label),
-                scheduler,
-                result::complete,
-                result::completeExceptionally));
-        return result;
+        return Futures.callOnEventLoop(scheduler, () -> loader.transactions().getLabelState(databaseName, label));
     }
 
     private static void logFailure(PushRequest request, PushReport report) {
