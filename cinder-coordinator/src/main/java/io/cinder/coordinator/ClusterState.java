@@ -72,7 +72,8 @@ record ClusterState(
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new UserRegistry(store).registerHandlers(handlers);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
-        new AssignmentReader(store, tablets, bindingRecords).registerHandlers(handlers);
+        new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
+        new AssignmentReader(store, tablets, versions, bindingRecords).registerHandlers(handlers);
         new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);
 
         return new ClusterState(

@@ -114,6 +114,11 @@ public final class Coordinator {
         }
 
         @Override
+        public void startEpoch(long logIndex) {
+            state.processor().applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
+        }
+
+        @Override
         public void reloadState() {
             checkState(leaderTerm == null, "Coordinator '%s' received a checkpoint while it leads", name);
             state = loadState();

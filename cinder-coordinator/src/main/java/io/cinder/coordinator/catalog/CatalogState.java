@@ -66,7 +66,7 @@ public final class CatalogState {
     }
 
     public void addDatabase(String name) {
-        var database = new DatabaseDescriptor(new DatabaseId(objectIds.incrementAndGet()), name);
+        var database = new DatabaseDescriptor(new DatabaseId(objectIds.allocateId()), name);
         databases.put(database.id(), database);
         storedDatabases.putValue(database.id().value(), database);
         advanceVersion();
@@ -80,7 +80,7 @@ public final class CatalogState {
     }
 
     public TableState addTable(DatabaseId databaseId, TableDefinition definition) {
-        var descriptor = new TableDescriptor(new TableId(objectIds.incrementAndGet()), databaseId, definition);
+        var descriptor = new TableDescriptor(new TableId(objectIds.allocateId()), databaseId, definition);
         var table = new TableState(new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0));
         tables.put(table.getId(), table);
         updateTable(table, table.getStored());

@@ -85,12 +85,12 @@ public final class TabletDirectory {
         for (List<NodeId> nodeIds : nodeIdsByBucket) {
             List<TabletPlacement.Holder> holders =
                     nodeIds.stream().map(this::allocateHolder).toList();
-            var placement = new TabletPlacement(new TabletId(tabletIds.incrementAndGet()), holders, null, List.of());
+            var placement = new TabletPlacement(new TabletId(tabletIds.allocateId()), holders, null, List.of());
             storedPlacements.putValue(placement.tabletId().value(), placement);
             placements.add(placement);
         }
         var stored = new PartitionState.Stored(
-                new PartitionId(partitionIds.incrementAndGet()),
+                new PartitionId(partitionIds.allocateId()),
                 table.getId(),
                 key,
                 placements.getFirst().tabletId().value(),
@@ -106,7 +106,7 @@ public final class TabletDirectory {
 
     /// Returns an assignment to `nodeId` with a new replica ID.
     public TabletPlacement.Holder allocateHolder(NodeId nodeId) {
-        return new TabletPlacement.Holder(replicaIds.incrementAndGet(), nodeId, store.getLogIndex());
+        return new TabletPlacement.Holder(replicaIds.allocateId(), nodeId, store.getLogIndex());
     }
 
     public void updatePlacement(TabletState tablet, TabletPlacement placement) {

@@ -3,7 +3,9 @@ package io.cinder.coordinator.catalog;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.Optional;
 
 /// Assigns and stores tablet versions. Confined to the event loop.
 ///
@@ -17,10 +19,14 @@ public final class TabletVersions {
     private final CatalogState catalog;
     private final StoredMap<Checkpoint> checkpoints;
 
+    /// The versions with which each partition left each ended cluster epoch.
+    private final StoredMap<Checkpoint> epochCheckpoints;
+
     public TabletVersions(StateStore store, CatalogState catalog) {
         this.store = store;
         this.catalog = catalog;
         this.checkpoints = store.openMap(RecordType.TABLET_VERSIONS, Checkpoint.class);
+        this.epochCheckpoints = store.openMap(RecordType.EPOCH_VERSIONS, Checkpoint.class);
     }
 
     /// Gives `tablet` its next version. The caller stores it in a binding record, in the same command.
@@ -32,9 +38,22 @@ public final class TabletVersions {
     }
 
     public void writeCheckpoint(PartitionState partition) {
-        checkpoints.putValue(
-                partition.getId().value(),
-                new Checkpoint(partition.getLastCommitIndex(), partition.copyTabletVersions()));
+        checkpoints.putValue(partition.getId().value(), createCheckpoint(partition));
+    }
+
+    /// Records the partition's versions as the last ones of the current cluster epoch.
+    public void writeEpochCheckpoint(PartitionState partition) {
+        epochCheckpoints.putValue(createEpochKey(partition, store.getEpoch()), createCheckpoint(partition));
+    }
+
+    /// Returns the version with which the tablet left `epoch`, if that has ended and the tablet existed then.
+    public Optional<Long> findLastVersionOfEpoch(TabletState tablet, int epoch) {
+        if (epoch >= store.getEpoch()) {
+            return Optional.empty();
+        }
+        return epochCheckpoints
+                .findValue(createEpochKey(tablet.getPartition(), epoch))
+                .map(checkpoint -> checkpoint.tabletVersions()[tablet.getBucketIndex()]);
     }
 
     /// Restores a version from a binding record while the state is loaded. [#finishRestore] follows the last call.
@@ -61,5 +80,19 @@ public final class TabletVersions {
 
     void deleteCheckpoint(PartitionState partition) {
         checkpoints.deleteValue(partition.getId().value());
+        for (int epoch = 0; epoch < store.getEpoch(); epoch++) {
+            epochCheckpoints.deleteValue(createEpochKey(partition, epoch));
+        }
+    }
+
+    private static Checkpoint createCheckpoint(PartitionState partition) {
+        return new Checkpoint(partition.getLastCommitIndex(), partition.copyTabletVersions());
+    }
+
+    private static byte[] createEpochKey(PartitionState partition, int epoch) {
+        return ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                .putLong(partition.getId().value())
+                .putInt(epoch)
+                .array();
     }
 }

@@ -15,4 +15,7 @@ public interface StateMachine {
 
     /// With `true`, this member leads and has applied every entry of earlier terms.
     void onLeadershipChange(boolean leader);
+
+    /// Starts a new cluster epoch at `logIndex`, after a recovery that may have lost the newest entries.
+    void startEpoch(long logIndex);
 }

@@ -62,6 +62,18 @@ public final class CommandProcessor {
         return new EntryResult(outcomes);
     }
 
+    /// Applies `command` as an entry of its own, for a tool that runs while the group is stopped.
+    public void applyOfflineCommand(long logIndex, Command<Empty> command) {
+        EntryStamp stamp = store.getStamp();
+        var batch = new CommandBatch(
+                store.getFeatureLevel(),
+                null,
+                stamp.epochMillis(),
+                stamp.logTimeMillis(),
+                List.of(encodeCommand(command)));
+        applyEntry(logIndex, batch.encodeEntry());
+    }
+
     byte[] encodeCommand(Command<?> command) {
         return commandCodec.get().encode(new Envelope(command));
     }

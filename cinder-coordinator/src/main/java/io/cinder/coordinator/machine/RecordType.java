@@ -18,6 +18,7 @@ public enum RecordType {
     CLOSED_TRANSACTION(12, KeyValueStore.Keyspace.HISTORY),
     LABEL_INDEX(13, KeyValueStore.Keyspace.HISTORY),
     BINDING(14, KeyValueStore.Keyspace.HISTORY),
+    EPOCH_VERSIONS(15, KeyValueStore.Keyspace.STATE),
     USER(70, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;

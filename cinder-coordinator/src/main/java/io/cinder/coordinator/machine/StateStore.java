@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
 /// It collects the writes of one log entry, and stores them in one batch with the entry's index, so the store always
 /// holds the state after a whole entry.
 public final class StateStore {
+
     /// The highest cluster feature level that this release can apply. A new cluster starts at it.
     static final int SUPPORTED_FEATURE_LEVEL = 1;
 
     private static final long HEADER_KEY = 0;
+
+    /// Leaves room for 200 years of 40,000 loads a second in each epoch.
+    private static final int EPOCH_ID_BITS = 48;
 
     private record Header(ClusterIdentity cluster, int featureLevel, EntryStamp stamp) {}
 
@@ -66,6 +70,24 @@ public final class StateStore {
     /// Returns the cluster's identity, which the first entry creates.
     public Optional<ClusterIdentity> findClusterIdentity() {
         return Optional.ofNullable(header).map(Header::cluster);
+    }
+
+    public int getEpoch() {
+        return header == null ? 0 : header.cluster().epoch();
+    }
+
+    /// Returns a number above every ID of earlier epochs.
+    public long getEpochBaseId() {
+        return (long) getEpoch() << EPOCH_ID_BITS;
+    }
+
+    /// Starts the next cluster epoch with the entry that is being applied.
+    public void incrementEpoch() {
+        Header current = requireNonNull(header);
+        header = new Header(
+                new ClusterIdentity(current.cluster().clusterId(), getEpoch() + 1),
+                current.featureLevel(),
+                current.stamp());
     }
 
     int getFeatureLevel() {

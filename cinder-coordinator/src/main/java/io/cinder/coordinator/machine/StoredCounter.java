@@ -6,11 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public final class StoredCounter {
     private record Count(long value) {}
 
+    private final StateStore store;
     private final StoredMap<Count> counts;
     private final byte[] key;
     private long value;
 
     StoredCounter(StateStore store, String name) {
+        this.store = store;
         this.counts = store.openMap(RecordType.COUNTER, Count.class);
         this.key = name.getBytes(UTF_8);
         this.value = counts.findValue(key).map(Count::value).orElse(0L);
@@ -18,6 +20,17 @@ public final class StoredCounter {
 
     public long getValue() {
         return value;
+    }
+
+    /// Returns the next ID. IDs start higher in each cluster epoch, because a node may hold ones that a recovery lost.
+    public long allocateId() {
+        advanceTo(getLastId() + 1);
+        return value;
+    }
+
+    /// Returns the highest ID that this or an earlier epoch can have allocated.
+    public long getLastId() {
+        return Math.max(value, store.getEpochBaseId());
     }
 
     public long incrementAndGet() {

@@ -80,7 +80,7 @@ public final class NodeRegistry {
 
     public boolean isCurrent(NodeIncarnation incarnation) {
         NodeRecord node = nodes.get(incarnation.nodeId());
-        return node != null && node.descriptor().incarnation().equals(incarnation);
+        return node != null && node.descriptor().incarnation().equals(incarnation) && !isOfEarlierEpoch(incarnation);
     }
 
     /// Throws `STALE_INCARNATION` unless `incarnation` is its node's newest.
@@ -93,19 +93,25 @@ public final class NodeRegistry {
         }
     }
 
-    /// Returns whether this coordinator has applied the registration of `incarnation`.
+    /// Returns whether this coordinator has applied the registration of `incarnation`, or the end of its epoch.
     boolean isRegistered(NodeIncarnation incarnation) {
         NodeRecord node = nodes.get(incarnation.nodeId());
-        return node != null && node.descriptor().incarnation().number() >= incarnation.number();
+        return isOfEarlierEpoch(incarnation)
+                || (node != null && node.descriptor().incarnation().number() >= incarnation.number());
+    }
+
+    private boolean isOfEarlierEpoch(NodeIncarnation incarnation) {
+        return incarnation.number() <= store.getEpochBaseId();
     }
 
     private RegisterNode.Response registerNode(RegisterNode command) {
         ClusterIdentity cluster = store.findClusterIdentity().orElseThrow();
-        if (command.knownCluster() != null && !cluster.equals(command.knownCluster())) {
+        ClusterIdentity known = command.knownCluster();
+        if (known != null && (!known.clusterId().equals(cluster.clusterId()) || known.epoch() > cluster.epoch())) {
             throw new CinderException(
                     ErrorCode.IDENTITY_MISMATCH,
                     "The disk of node '%s' belongs to %s, but the coordinators have %s"
-                            .formatted(command.name(), command.knownCluster(), cluster));
+                            .formatted(command.name(), known, cluster));
         }
         Optional<NodeRecord> previous = nodes.values().stream()
                 .filter(node -> node.descriptor().name().equals(command.name()))
@@ -115,7 +121,8 @@ public final class NodeRegistry {
     }
 
     private NodeIncarnation addNode(RegisterNode command) {
-        var incarnation = new NodeIncarnation(new NodeId(Math.toIntExact(nodeIds.incrementAndGet())), 1);
+        var incarnation =
+                new NodeIncarnation(new NodeId(Math.toIntExact(nodeIds.incrementAndGet())), store.getEpochBaseId() + 1);
         storeIncarnation(command, incarnation, List.of(), NodeSpace.UNKNOWN);
         return incarnation;
     }
@@ -132,7 +139,7 @@ public final class NodeRegistry {
                     "Node '%s' has registered again since startNonce=%s"
                             .formatted(command.name(), command.startNonce()));
         }
-        var incarnation = new NodeIncarnation(current.nodeId(), current.number() + 1);
+        var incarnation = new NodeIncarnation(current.nodeId(), Math.max(current.number(), store.getEpochBaseId()) + 1);
         storeIncarnation(command, incarnation, previous.startNonces(), previous.space());
         restartListeners.forEach(listener -> listener.accept(incarnation.nodeId()));
         return incarnation;

@@ -2,6 +2,7 @@ package io.cinder.coordinator.publish;
 
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.core.id.NodeId;
@@ -14,6 +15,7 @@ import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,29 +24,40 @@ import java.util.TreeMap;
 public final class AssignmentReader {
     private final StateStore store;
     private final TabletDirectory tablets;
+    private final TabletVersions versions;
     private final BindingRecords bindingRecords;
 
-    public AssignmentReader(StateStore store, TabletDirectory tablets, BindingRecords bindingRecords) {
+    public AssignmentReader(
+            StateStore store, TabletDirectory tablets, TabletVersions versions, BindingRecords bindingRecords) {
         this.store = store;
         this.tablets = tablets;
+        this.versions = versions;
         this.bindingRecords = bindingRecords;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
-        handlers.addRead(ReadNodeAssignments.class, request -> readAssignments(request.nodeId()));
+        handlers.addRead(ReadNodeAssignments.class, this::readAssignments);
     }
 
-    private ReadNodeAssignments.Response readAssignments(NodeId nodeId) {
+    private ReadNodeAssignments.Response readAssignments(ReadNodeAssignments request) {
+        NodeId nodeId = request.nodeId();
         var tables = new TreeMap<TableId, TableDescriptor>();
         var assignments = new ArrayList<ReplicaAssignment>();
         var tabletIds = new HashSet<TabletId>();
+        var sharedVersions = new LinkedHashMap<TabletId, Long>();
         for (TabletState tablet : tablets.getNodeTablets(nodeId)) {
             tables.put(tablet.getTableDescriptor().id(), tablet.getTableDescriptor());
             assignments.add(tablet.createAssignment(nodeId));
             tabletIds.add(tablet.getId());
+            versions.findLastVersionOfEpoch(tablet, request.dataEpoch())
+                    .ifPresent(version -> sharedVersions.put(tablet.getId(), version));
         }
         return new ReadNodeAssignments.Response(
-                store.getLogIndex(), List.copyOf(tables.values()), assignments, readRetainedCommits(tabletIds));
+                store.getLogIndex(),
+                List.copyOf(tables.values()),
+                assignments,
+                readRetainedCommits(tabletIds),
+                sharedVersions);
     }
 
     private List<PublishEvent.TransactionCommitted> readRetainedCommits(Set<TabletId> tabletIds) {

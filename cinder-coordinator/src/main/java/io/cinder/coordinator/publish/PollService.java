@@ -3,6 +3,8 @@ package io.cinder.coordinator.publish;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
@@ -33,6 +35,13 @@ public final class PollService {
     }
 
     public CompletableFuture<PollPublishes.Response> pollEvents(PollPublishes request) {
+        int epoch = feed.get().getEpoch();
+        if (request.epoch() != epoch) {
+            throw new CinderException(
+                    request.epoch() < epoch ? ErrorCode.STALE_INCARNATION : ErrorCode.NOT_LEADER,
+                    "nodeId=%s polls epoch=%d, but this coordinator is in epoch=%d"
+                            .formatted(request.nodeId(), request.epoch(), epoch));
+        }
         PollPublishes.Response available = readEvents(request);
         if (!(available instanceof PollPublishes.Events events)
                 || !events.events().isEmpty()) {
@@ -67,7 +76,7 @@ public final class PollService {
 
     private PollPublishes.Response readEvents(PollPublishes request) {
         Optional<List<PublishFeed.Item>> items = feed.get().findItemsAfter(request.nodeId(), request.afterIndex());
-        if (items.isEmpty()) {
+        if (items.isEmpty() || request.epoch() != feed.get().getEpoch()) {
             return new PollPublishes.Truncated();
         }
         // A follower can be behind the node's cursor, which must not move backwards.

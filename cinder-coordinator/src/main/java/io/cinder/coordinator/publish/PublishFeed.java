@@ -73,6 +73,10 @@ public final class PublishFeed {
         return Optional.of(newestFirst.reversed());
     }
 
+    int getEpoch() {
+        return store.getEpoch();
+    }
+
     long getLastIndex() {
         return store.getLogIndex();
     }

@@ -80,13 +80,13 @@ public final class OpenTransactions {
 
     /// Returns whether the ID has been allocated and is not open. That never changes again.
     boolean isClosed(TransactionId transactionId) {
-        return transactionId.value() <= transactionIds.getValue() && !transactions.containsKey(transactionId);
+        return transactionId.value() <= transactionIds.getLastId() && !transactions.containsKey(transactionId);
     }
 
     /// Returns the lowest ID that is open or not yet allocated.
     long getFirstUnclosedId() {
         return transactions.isEmpty()
-                ? transactionIds.getValue() + 1
+                ? transactionIds.getLastId() + 1
                 : transactions.keySet().iterator().next().value();
     }
 
@@ -101,7 +101,7 @@ public final class OpenTransactions {
 
     OpenTransaction openTransaction(DatabaseId databaseId, BeginTransaction request) {
         var transaction = new OpenTransaction(
-                new TransactionId(transactionIds.incrementAndGet()),
+                new TransactionId(transactionIds.allocateId()),
                 databaseId,
                 request,
                 store.getStamp().epochMillis(),

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.List;
 
 /// Asks any coordinator for a node's events after `afterIndex`, waiting up to `maxWait` for the first one.
+///
+/// @param epoch the cluster epoch to which `afterIndex` belongs; an ended one fails with `STALE_INCARNATION`
 @TypeId(180)
-public record PollPublishes(NodeId nodeId, long afterIndex, Duration maxWait)
+public record PollPublishes(NodeId nodeId, long afterIndex, Duration maxWait, int epoch)
         implements Request<PollPublishes.Response> {
     public sealed interface Response {}
 

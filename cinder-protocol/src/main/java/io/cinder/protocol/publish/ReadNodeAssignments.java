@@ -2,17 +2,25 @@ package io.cinder.protocol.publish;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.List;
+import java.util.Map;
 
 /// Reads everything that a node must hold, at one log index from which it then polls.
+///
+/// @param dataEpoch the cluster epoch in which the node wrote its data
 @TypeId(181)
-public record ReadNodeAssignments(NodeId nodeId) implements LinearizableRead<ReadNodeAssignments.Response> {
+public record ReadNodeAssignments(NodeId nodeId, int dataEpoch)
+        implements LinearizableRead<ReadNodeAssignments.Response> {
     /// @param retainedCommits the binding records of the node's tablets that the coordinator still keeps
+    /// @param sharedVersions for each tablet that survived the recovery which ended `dataEpoch`, its version then.
+    ///     The node discards its later versions, whose numbers are assigned again. Empty if `dataEpoch` is current.
     public record Response(
             long logIndex,
             List<TableDescriptor> tables,
             List<ReplicaAssignment> assignments,
-            List<PublishEvent.TransactionCommitted> retainedCommits) {}
+            List<PublishEvent.TransactionCommitted> retainedCommits,
+            Map<TabletId, Long> sharedVersions) {}
 }

@@ -1,0 +1,53 @@
+package io.cinder.coordinator;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletVersions;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.core.codec.TypeId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.rpc.Empty;
+import java.util.List;
+
+/// Starts a new cluster epoch after the coordinator group was recovered from a member that may lack the newest entries.
+///
+/// Nodes may hold IDs and versions that those entries assigned. So the new epoch voids every incarnation, allocates
+/// IDs from a new range, and records each tablet's version, above which a node must discard what it holds.
+public final class EpochRecovery {
+    @TypeId(209)
+    record StartEpoch() implements Command<Empty> {}
+
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final TabletDirectory tablets;
+    private final TabletVersions versions;
+    private final OpenTransactions transactions;
+
+    EpochRecovery(
+            StateStore store,
+            CatalogState catalog,
+            TabletDirectory tablets,
+            TabletVersions versions,
+            OpenTransactions transactions) {
+        this.store = store;
+        this.catalog = catalog;
+        this.tablets = tablets;
+        this.versions = versions;
+        this.transactions = transactions;
+    }
+
+    void registerHandlers(HandlerRegistry handlers) {
+        handlers.addInternalCommand(StartEpoch.class, _ -> startEpoch());
+    }
+
+    private void startEpoch() {
+        catalog.streamTables().forEach(table -> table.copyPartitions().forEach(versions::writeEpochCheckpoint));
+        tablets.getDroppedPartitions().values().forEach(versions::writeEpochCheckpoint);
+        List.copyOf(transactions.getTransactions())
+                .forEach(transaction ->
+                        transactions.abortTransaction(transaction, "The coordinators were recovered with data loss"));
+        store.incrementEpoch();
+    }
+}
