@@ -9,6 +9,8 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.system.LocalDisk;
 import io.cinder.core.runtime.system.PooledWorkers;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transport.Address;
@@ -18,8 +20,8 @@ import io.cinder.protocol.transport.TransportConfig;
 import io.cinder.server.config.ServerOptions;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
-import io.cinder.server.security.AccountDirectory;
 import io.cinder.server.security.Authenticator;
+import io.cinder.server.security.CachingAccountDirectory;
 import io.netty.handler.ssl.JdkSslContext;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -30,6 +32,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,8 @@ final class ServerProcess {
     final Router router = new Router();
     final Environment environment;
     final Rpc rpc;
+    final CoordinatorClient coordinator;
+    final Authenticator authenticator;
 
     private final ServerOptions options;
     private final InetAddress listenAddress;
@@ -90,6 +95,10 @@ final class ServerProcess {
         transport =
                 new NettyTransport(scheduler, new TransportConfig(address, options.host, options.clusterSecret, tls));
         rpc = createOnEventLoop(() -> new TransportRpc(scheduler, transport, environment.random()));
+        coordinator = createOnEventLoop(
+                () -> new RetryingCoordinatorClient(environment, rpc, List.copyOf(options.coordinators.values())));
+        authenticator = new Authenticator(
+                options.rootPasswordHash, options.clusterSecret, new CachingAccountDirectory(scheduler, coordinator));
         JvmMetrics.builder().register(registry);
     }
 
@@ -107,8 +116,14 @@ final class ServerProcess {
         Uninterruptibles.awaitUninterruptibly(process.stopped);
     }
 
+    /// Halts the process when a service reports that it cannot continue, as on a disk of another cluster.
+    void haltOnCompletion(CompletableFuture<CinderException> termination) {
+        Futures.addCallback(
+                termination, environment.scheduler(), ServerProcess::haltProcess, ServerProcess::haltProcess);
+    }
+
     /// Exits without stop actions, which would run on state that may be inconsistent.
-    static void haltProcess(Throwable failure) {
+    private static void haltProcess(Throwable failure) {
         try {
             LOG.error("Halting the process", failure);
         } finally {
@@ -145,11 +160,7 @@ final class ServerProcess {
                 .get(STOP_ACTION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     }
 
-    Authenticator createAuthenticator(AccountDirectory accounts) {
-        return closeOnStop(new Authenticator(options.rootPasswordHash, options.clusterSecret, accounts));
-    }
-
-    HttpServer startHttpServer(Authenticator authenticator) {
+    HttpServer startHttpServer() {
         return closeOnStop(new HttpServer(
                 getListenAddress(options.getHttpPort()),
                 tls.map(TransportConfig.Tls::serverContext).orElse(null),

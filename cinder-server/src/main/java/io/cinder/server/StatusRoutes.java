@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,7 +34,7 @@ final class StatusRoutes {
     private final Scheduler scheduler;
     private final CoordinatorClient coordinator;
     private final PrometheusRegistry registry;
-    private final Supplier<CompletableFuture<Boolean>> readinessCheck;
+    private final Supplier<CompletableFuture<Optional<String>>> readinessCheck;
 
     record ClusterView(String leader, List<NodeView> nodes, int laggingReplicaCount, int maxSegmentsPerReplica) {}
 
@@ -49,12 +50,11 @@ final class StatusRoutes {
             long usableBytes,
             long capacityBytes) {}
 
-    /// @param readinessCheck is called on the event loop
-    StatusRoutes(
-            ServerProcess process, CoordinatorClient coordinator, Supplier<CompletableFuture<Boolean>> readinessCheck) {
+    /// @param readinessCheck is called on the event loop, and yields the reason if the process is not ready
+    StatusRoutes(ServerProcess process, Supplier<CompletableFuture<Optional<String>>> readinessCheck) {
         this.scheduler = process.environment.scheduler();
         this.registry = process.registry;
-        this.coordinator = coordinator;
+        this.coordinator = process.coordinator;
         this.readinessCheck = readinessCheck;
     }
 
@@ -67,10 +67,11 @@ final class StatusRoutes {
     }
 
     private void sendHealth(HttpExchange exchange) {
-        boolean ready = Futures.callOnEventLoop(scheduler, readinessCheck)
-                .exceptionally(_ -> false)
-                .join();
-        exchange.sendJson(ready ? 200 : 503, Map.of("status", ready ? "READY" : "NOT_READY"));
+        Futures.callOnEventLoop(scheduler, readinessCheck)
+                .join()
+                .ifPresentOrElse(
+                        reason -> exchange.sendJson(503, Map.of("status", "NOT_READY", "reason", reason)),
+                        () -> exchange.sendJson(200, Map.of("status", "READY")));
     }
 
     private void sendMetrics(HttpExchange exchange) throws IOException {

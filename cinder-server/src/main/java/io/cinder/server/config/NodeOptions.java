@@ -32,6 +32,13 @@ public final class NodeOptions extends ServerOptions {
                     "Directory under which file:// paths of file loads must lie. Default: such paths are refused.")
     public @Nullable Path importDirectory;
 
+    /// Shorter than the 30 s that Kubernetes waits before it sends SIGKILL.
+    @Option(
+            names = "--drain-timeout-seconds",
+            paramLabel = "SECONDS",
+            description = "How long running HTTP requests may continue after SIGTERM.")
+    public int drainTimeoutSeconds = 20;
+
     @Override
     public int getHttpPort() {
         return httpPort;

@@ -32,7 +32,12 @@ public final class TlsOptions {
             description = "PEM certificates that this process trusts for internal connections.")
     private @Nullable File authorityFile;
 
-    @Option(names = "--allow-plaintext", description = "Listen beyond loopback without TLS, on a trusted network.")
+    @Option(
+            names = "--allow-plaintext",
+            arity = "0..1",
+            fallbackValue = "true",
+            paramLabel = "BOOLEAN",
+            description = "Listen beyond loopback without TLS, on a trusted network.")
     private boolean allowPlaintext;
 
     /// Returns the contexts, or empty if TLS is off and may be off on `listenAddress`.

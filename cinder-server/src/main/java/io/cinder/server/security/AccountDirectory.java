@@ -7,7 +7,5 @@ import java.util.concurrent.CompletableFuture;
 /// Finds the accounts other than root. Any thread may call it.
 @FunctionalInterface
 public interface AccountDirectory {
-    AccountDirectory EMPTY = _ -> CompletableFuture.completedFuture(Optional.empty());
-
     CompletableFuture<Optional<UserAccount>> findAccount(String userName);
 }

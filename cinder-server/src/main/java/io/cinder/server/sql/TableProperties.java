@@ -3,10 +3,13 @@ package io.cinder.server.sql;
 import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.sql.statement.CreateTableFormatter;
 import io.cinder.sql.statement.DdlStatement;
 import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,20 +43,36 @@ final class TableProperties {
                             .formatted(unsupportedKeys, REPLICATION_NUM, String.join(", ", STORED_KEYS)));
         }
         properties.putAll(statement.comments());
-        var definition = new TableDefinition(statement.table().name(), statement.schema(), replicaCount, properties);
-        try {
-            definition.getTimeZone();
-        } catch (DateTimeException failure) {
-            throw new CinderException(
-                    ErrorCode.INVALID_ARGUMENT, "Invalid property time_zone: " + failure.getMessage(), failure);
-        }
-        return definition;
+        TableSchema schema = normalizeDefaults(statement.schema(), parseTimeZone(properties));
+        return new TableDefinition(statement.table().name(), schema, replicaCount, properties);
     }
 
     static String formatCreateStatement(TableDefinition definition) {
         Map<String, String> properties = new HashMap<>(definition.properties());
         properties.put(REPLICATION_NUM, String.valueOf(definition.replicaCount()));
         return CreateTableFormatter.formatStatement(definition.name(), definition.schema(), properties);
+    }
+
+    private static ZoneId parseTimeZone(Map<String, String> properties) {
+        try {
+            return ZoneId.of(properties.getOrDefault(TableDefinition.TIME_ZONE_PROPERTY, "UTC"));
+        } catch (DateTimeException failure) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "Invalid property time_zone: " + failure.getMessage(), failure);
+        }
+    }
+
+    private static TableSchema normalizeDefaults(TableSchema schema, ZoneId zone) {
+        List<Column> columns = schema.columns().stream()
+                .map(column -> ColumnDefaults.normalizeColumn(column, zone))
+                .toList();
+        return new TableSchema(
+                schema.version(),
+                columns,
+                schema.sortColumnIds(),
+                schema.hashColumnIds(),
+                schema.bucketCount(),
+                schema.partitioning());
     }
 
     private static int removeReplicaCount(Map<String, String> properties) {

@@ -20,7 +20,8 @@ public final class ColumnParser {
 
     private ColumnParser() {}
 
-    /// Parses `name type [[NOT] NULL] [DEFAULT constant]`, with the attributes in either order.
+    /// Parses `name type [[NOT] NULL] [DEFAULT constant]`, with the attributes in either order. The default is returned
+    /// as written; the caller validates it, because its meaning depends on the table's time zone.
     public static Column parseColumn(TokenCursor tokens, int columnId) {
         String name = tokens.parseIdentifier();
         if (name.isBlank() || name.length() > MAX_NAME_LENGTH || name.equalsIgnoreCase(RESERVED_NAME)) {
@@ -35,7 +36,7 @@ public final class ColumnParser {
         String defaultValue = null;
         if (!defaultsToNull && tokens.accept("DEFAULT")) {
             tokens.refuse("a DEFAULT must be a constant", "CURRENT_TIMESTAMP", "CURRENT_DATE", "NOW");
-            defaultValue = ColumnDefaults.normalizeValue(name, type, tokens.parseConstant());
+            defaultValue = tokens.parseConstant();
         }
         notNull |= parseNotNull(tokens);
         if (notNull && defaultsToNull) {

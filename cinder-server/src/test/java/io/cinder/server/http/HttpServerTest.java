@@ -1,0 +1,225 @@
+package io.cinder.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.server.security.Authenticator;
+import io.cinder.server.security.PasswordHash;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class HttpServerTest {
+    private static final String CLOSE = "Connection: close\r\n";
+    private static final String CREDENTIALS = formatCredentials("root:päss:word");
+
+    @AutoClose
+    private static final Authenticator AUTHENTICATOR = new Authenticator(
+            PasswordHash.create("päss:word", "secret"),
+            "secret",
+            _ -> CompletableFuture.completedFuture(Optional.empty()));
+
+    private final Router router = new Router();
+    private final BlockingQueue<Upload> uploads = new LinkedBlockingQueue<>();
+
+    @AutoClose
+    private final HttpServer server =
+            new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, router, AUTHENTICATOR);
+
+    /// Pauses after the first byte of the body, until the test resumes it.
+    private static final class Upload implements BodyListener {
+        final HttpExchange exchange;
+        final CountDownLatch paused = new CountDownLatch(1);
+        final CompletableFuture<String> outcome = new CompletableFuture<>();
+        long byteCount;
+
+        Upload(HttpExchange exchange) {
+            this.exchange = exchange;
+        }
+
+        @Override
+        public void onContent(ByteBuf content) {
+            if (byteCount > 0) {
+                byteCount += content.readableBytes();
+                return;
+            }
+            content.skipBytes(1);
+            byteCount = 1;
+            exchange.pauseReading();
+            paused.countDown();
+        }
+
+        @Override
+        public void onEnd() {
+            outcome.complete("complete " + byteCount);
+        }
+
+        @Override
+        public void onTruncated() {
+            outcome.complete("truncated");
+        }
+
+        String readToEnd() throws InterruptedException {
+            paused.await();
+            exchange.resumeReading();
+            return outcome.join();
+        }
+    }
+
+    @BeforeEach
+    void registerRoutes() {
+        router.addPublicRoute("/health", exchange -> exchange.sendJson(200, "ready"));
+        router.addRoute(
+                HttpMethod.POST,
+                "/echo/{name}",
+                exchange -> exchange.sendJson(
+                        200, exchange.getPathParameter("name") + "=" + new String(exchange.getBody(), UTF_8)));
+        router.addStreamingRoute(HttpMethod.PUT, "/upload", exchange -> {
+            var upload = new Upload(exchange);
+            uploads.add(upload);
+            exchange.readBody(upload);
+        });
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderAfterDiscardingARefusedBody() throws IOException {
+        String responses = exchangeText(
+                "POST /echo/a HTTP/1.1\r\n" + formatCredentials("root:wrong") + "Content-Length: 3\r\n\r\nabc"
+                        + "POST /echo/b%2Fc+d HTTP/1.1\r\n" + CREDENTIALS + "Content-Length: 2\r\n\r\nxy"
+                        + "GET /health HTTP/1.1\r\n" + CLOSE + "\r\n");
+        assertThat(responses).containsSubsequence("HTTP/1.1 401", "AUTHENTICATION_FAILED", "\"b/c+d=xy\"", "\"ready\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET /missing HTTP/1.1, 404", "GET /upload HTTP/1.1, 405", "PUT /upload HTTP/1.1, 401",
+        "GET /health?a=%zz HTTP/1.1, 400", "not HTTP, 400", "HEAD /health HTTP/1.0, 200"
+    })
+    void answersWithStatus(String requestLine, int expectedStatus) throws IOException {
+        assertThat(exchangeText(requestLine + "\r\n" + CLOSE + "\r\n")).startsWith("HTTP/1.1 " + expectedStatus);
+    }
+
+    @Test
+    void refusesCrossOriginRequestWithValidCredentials() throws IOException {
+        String head = "POST /echo/a HTTP/1.1\r\nHost: node:8040\r\n" + CREDENTIALS + CLOSE;
+        assertThat(exchangeText(head + "Origin: http://other\r\n\r\n")).startsWith("HTTP/1.1 403");
+        assertThat(exchangeText(head + "Origin: http://node:8040\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void refusesBufferedBodyOverTheLimit() throws IOException {
+        int length = HttpLimits.MAX_BUFFERED_BODY_BYTES + 1;
+        String head = "POST /echo/a HTTP/1.1\r\n" + CREDENTIALS + CLOSE + "Content-Length: " + length + "\r\n\r\n";
+        assertThat(exchangeText(head + "x".repeat(length))).startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void blocksTheClientWhileReadingIsPaused() throws Exception {
+        int length = 128 << 20;
+        try (Socket socket = startUpload("Expect: 100-continue\r\nContent-Length: " + length + "\r\n\r\n")) {
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .isEqualTo("HTTP/1.1 100");
+            var sender = new FutureTask<>(() -> {
+                socket.getOutputStream().write(new byte[length]);
+                return length;
+            });
+            Thread.startVirtualThread(sender);
+            assertThatThrownBy(() -> sender.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+            assertThat(uploads.take().readToEnd()).isEqualTo("complete " + length);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Content-Length: 5\r\n\r\n1,a\n",
+                "Transfer-Encoding: chunked\r\n\r\n4\r\n1,a\n\r\n",
+                "Transfer-Encoding: chunked\r\n\r\n4\r\n1,a\n\r\nzz\r\n0\r\n\r\n"
+            })
+    void reportsIncompleteBodyAsTruncated(String framing) throws Exception {
+        startUpload(framing).close();
+        Upload upload = uploads.take();
+        var _ = upload.outcome.thenRun(upload.paused::countDown);
+        assertThat(upload.readToEnd()).isEqualTo("truncated");
+    }
+
+    @Test
+    void deliversWholeBodyAfterClientDisconnects() throws Exception {
+        startUpload("Content-Length: 50000\r\n\r\n" + "x".repeat(50_000)).close();
+        assertThat(uploads.take().readToEnd()).isEqualTo("complete 50000");
+    }
+
+    @Test
+    void finishesRunningRequestWhileDraining() throws Exception {
+        try (Socket socket = startUpload("Content-Length: 2\r\n\r\nxy")) {
+            Upload upload = uploads.take();
+            Thread drain = Thread.startVirtualThread(() -> {
+                server.drainRequests(Duration.ofMinutes(1));
+                server.close();
+            });
+            assertThat(drain.join(Duration.ofMillis(200))).isFalse();
+            upload.exchange.sendJson(200, upload.readToEnd());
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("complete 2");
+        }
+    }
+
+    @Test
+    void neverCompletesStreamedResponseAfterFailure() throws IOException {
+        router.addPublicRoute("/fail/{byteCount}", exchange -> {
+            try (ResponseStream stream = exchange.openResponseStream("text/plain")) {
+                stream.write(new byte[Integer.parseInt(exchange.getPathParameter("byteCount"))]);
+                throw new CinderException(ErrorCode.TIMEOUT, "late");
+            }
+        });
+        assertThat(exchangeText("GET /fail/10 HTTP/1.1\r\n" + CLOSE + "\r\n")).startsWith("HTTP/1.1 503");
+        assertThat(exchangeText("GET /fail/1000000 HTTP/1.1\r\n\r\n"))
+                .contains("transfer-encoding: chunked")
+                .doesNotEndWith("0\r\n\r\n");
+    }
+
+    private Socket startUpload(String framing) throws IOException {
+        return sendText("PUT /upload HTTP/1.1\r\n" + CREDENTIALS + framing);
+    }
+
+    private Socket sendText(String text) throws IOException {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    private String exchangeText(String requests) throws IOException {
+        try (Socket socket = sendText(requests)) {
+            socket.setSoTimeout(60_000);
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private static String formatCredentials(String credentials) {
+        return "Authorization: Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)) + "\r\n";
+    }
+}
