@@ -12,6 +12,7 @@ import io.cinder.format.json.JsonTokenizer;
 import io.cinder.format.json.PathTree;
 import io.cinder.format.scan.BoundaryScanner;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /// Maps JSON values to columns, by key or by `jsonpaths`.
@@ -31,9 +32,18 @@ final class JsonFormat implements TextFormat {
                     "Option jsonpaths has %d paths for %d columns; set columns to one name for each path"
                             .formatted(paths.size(), names.size()));
         }
+        FieldMapping mapping = InputPlan.mapFields(names, columns);
+        if (!paths.isEmpty()) {
+            int[] fields = mapping.fieldByColumn();
+            Arrays.setAll(
+                    fields,
+                    index -> fields[index] == FieldMapping.ABSENT
+                            ? FieldMapping.ABSENT
+                            : paths.lastIndexOf(paths.get(fields[index])));
+        }
         layout = new JsonLayout(
                 paths.isEmpty() ? PathTree.ofNames(names) : PathTree.ofPaths(paths),
-                InputPlan.mapFields(names, columns),
+                mapping,
                 options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot())),
                 options.csvSyntax().lineDelimiter());
     }

@@ -19,10 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +121,51 @@ class CsvTest {
         assertThat(readRows("\ufeff1,\\N\r\n\r\n,\n  \n\\N,\"\\N\"")).isEqualTo("[[1, null], [null, ], [null, \\N]]");
         assertThat(parse(createPlan(createColumns(DataType.INT)), "1\n\n2\n").getValidRows())
                 .hasToString("[[1], [null], [2]]");
+    }
+
+    @Test
+    void keepsAQuotedNullMarkerAsTextInIndexedBlocks() {
+        assertThat(parse(createPlan(COLUMNS), "\"\\N\",\"\\N\"\n\"1\",\\N\n".repeat(500))
+                        .getValidRows())
+                .containsOnly(Arrays.asList(null, "\\N"), Arrays.asList(1L, null));
+    }
+
+    @Test
+    void indexedAndFieldByFieldReadingAgreeOnDamagedInput() {
+        InputPlan plan = createPlan(STRINGS);
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 1_000; iteration++) {
+            String line = RandomText.pickOne(random, "ab,,cd", "\"a,b\",\"\",\"c\nd\"")
+                    + RandomText.pickOne(random, "\n", "\r\n");
+            String input =
+                    RandomText.mutateText(random, RandomText.mutateText(random, line.repeat(160), "\",\r\n"), ",\r\n");
+            ParsedInput indexed = parse(plan, input);
+            ParsedInput fieldByField = parse(plan, input.getBytes(UTF_8), 500);
+            assertThat(indexed.rows()).as(input).isEqualTo(fieldByField.rows());
+            assertThat(indexed.rejectedRows()).as(input).isEqualTo(fieldByField.rejectedRows());
+        }
+    }
+
+    @Test
+    void deduplicatesStringsWithoutMixingThemUp() {
+        Random random = new Random(1);
+        List<String> values = Stream.generate(() ->
+                        "x".repeat(random.nextInt(4) * 5) + random.nextInt(15_000) + "\0".repeat(random.nextInt(2)))
+                .limit(150_000)
+                .toList();
+        List<List<Object>> rows = parse(
+                        createPlan(STRINGS.subList(0, 1)), "a\n".repeat(5_000) + String.join("\n", values))
+                .getValidRows();
+        assertThat(rows.stream().skip(5_000).map(List::getFirst).toList().equals(values))
+                .isTrue();
+    }
+
+    @Test
+    void refusesARecordBeyondTheSizeLimit() {
+        byte[] input = ("1,\"" + "a\n".repeat(RecordSplitter.MAX_RECORD_BYTES)).getBytes(UTF_8);
+        assertThatThrownBy(() -> parse(createPlan(COLUMNS), input, 8 << 20))
+                .hasMessageContaining("exceeds the limit")
+                .hasMessageContaining("unclosed quote");
     }
 
     @Test

@@ -147,14 +147,7 @@ public final class BatchBuilder {
     }
 
     private FieldBlock selectField(int field) {
-        return new FieldBlock(
-                source.buffer(),
-                table.getBounds(),
-                table.getBoundIndex(field),
-                table.getRowStride(),
-                table.getRowCount(),
-                rowCount,
-                workspace.reserveDeferredRows(table.getRowCount()));
+        return table.selectField(field, source.buffer(), rowCount, workspace.reserveDeferredRows(table.getRowCount()));
     }
 
     /// Extrapolates from the first block.
@@ -190,9 +183,9 @@ public final class BatchBuilder {
                 switch (longs.getType().kind()) {
                     case BOOLEAN -> new BooleanConverter(longs);
                     case FLOAT, DOUBLE -> new FloatingPointConverter(longs, separator);
-                    case DECIMAL -> new DecimalConverter(longs, separator);
+
                     case DATE, DATETIME -> new DateTimeConverter(longs, caster.timeZone());
-                    default -> new IntegerConverter(longs);
+                    default -> new NumberConverter(longs, separator, workspace.getNumberKernel());
                 };
         };
     }

@@ -49,7 +49,9 @@ final class ColumnWriter {
         for (int index = 0; index < deferredCount; index++) {
             int row = block.deferredRows()[index];
             try {
-                writeField(block.firstRow() + row, block.buffer(), block.getStart(row), block.getEnd(row));
+                if (!converter.convertDeferredField(block, row)) {
+                    writeField(block.firstRow() + row, block.buffer(), block.getStart(row), block.getEnd(row));
+                }
             } catch (InvalidValueException exception) {
                 handler.rejectField(block, row, column.name(), exception.getMessage());
             }

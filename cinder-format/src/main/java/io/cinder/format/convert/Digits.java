@@ -27,21 +27,16 @@ final class Digits {
     }
 
     /// Loads the 1 to 8 bytes before `end` as digit values, with leading zeros.
-    static long loadDigits(byte[] buffer, int end, int count) {
+    private static long loadDigits(byte[] buffer, int end, int count) {
         return (Words.readWord(buffer, end - Long.BYTES) ^ Words.ZERO_DIGITS) & (-1L << (Long.SIZE - 8 * count));
     }
 
-    /// Combines eight digit values, or returns [#INVALID]. It has no branch, because NULLs fail unpredictably.
-    static long parseWord(long digits) {
+    /// Combines eight digit values, or returns [#INVALID].
+    private static long parseWord(long digits) {
         long pairs = ((digits * (10 * 256 + 1)) >>> 8) & 0x00FF_00FF_00FF_00FFL;
         long quads = ((pairs * (100 * 65_536 + 1)) >>> 16) & 0x0000_FFFF_0000_FFFFL;
         long value = (quads * ((10_000L << 32) + 1)) >>> 32;
         return value | (-(Words.matchNonDigits(digits) >>> 1) >> 63);
-    }
-
-    /// Returns -1 if the field at `start` begins with a minus sign, and otherwise 0.
-    static int getSignMask(byte[] buffer, int start) {
-        return (((buffer[start] & 0xFF) ^ '-') - 1) >> 31;
     }
 
     private static long parseSeveralWords(byte[] buffer, int end, int count) {

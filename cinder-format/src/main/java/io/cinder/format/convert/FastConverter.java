@@ -6,4 +6,9 @@ package io.cinder.format.convert;
 interface FastConverter {
     /// Returns the number of rows written to [FieldBlock#deferredRows].
     int convertFields(FieldBlock block);
+
+    /// Tries a deferred field again by a more general method, if there is one, and returns whether it succeeded.
+    default boolean convertDeferredField(FieldBlock block, int row) {
+        return false;
+    }
 }

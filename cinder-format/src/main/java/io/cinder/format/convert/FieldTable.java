@@ -1,5 +1,6 @@
 package io.cinder.format.convert;
 
+import com.google.common.primitives.Ints;
 import io.cinder.format.scan.ByteMasks;
 import java.util.Arrays;
 
@@ -14,6 +15,8 @@ import java.util.Arrays;
 public final class FieldTable {
     public static final int NULL = -1;
     public static final int MISSING = -2;
+    /// Equals no byte.
+    public static final int NO_QUOTE = 256;
 
     /// An index of a block that holds only delimiters fits, with the slack that unrolled writes need.
     static final int BLOCK_BOUND_COUNT = Tokenizer.BLOCK_BYTES + 2 * ByteMasks.BLOCK_BYTES;
@@ -21,7 +24,9 @@ public final class FieldTable {
 
     private int[] bounds;
     private final int[] rowOffsets = new int[MAX_PAIRED_ROW_COUNT];
+    private int[] unquotedBounds = new int[0];
     private boolean indexed;
+    private int quote;
     private int fieldCount;
     private int rowStride;
     private int rowCount;
@@ -39,6 +44,7 @@ public final class FieldTable {
     public void clear(int fieldCount) {
         this.fieldCount = fieldCount;
         indexed = false;
+        quote = NO_QUOTE;
         rowStride = 2 * fieldCount;
         rowCount = 0;
         if (bounds.length < rowStride) {
@@ -47,7 +53,10 @@ public final class FieldTable {
     }
 
     /// Selects the indexed layout, after the caller has written `rowStride` delimiters per row into [#getBounds].
-    public void setIndexedRows(int rowCount, int fieldCount, int rowStride) {
+    ///
+    /// @param quote a field that starts with this byte also ends with it, and has no other
+    public void setIndexedRows(int rowCount, int fieldCount, int rowStride, int quote) {
+        this.quote = quote;
         this.rowCount = rowCount;
         this.fieldCount = fieldCount;
         this.rowStride = rowStride;
@@ -68,6 +77,11 @@ public final class FieldTable {
         int index = rowCount * rowStride + 2 * field;
         bounds[index] = start - 1;
         bounds[index + 1] = end;
+    }
+
+    /// Returns the index in [#getBounds] of the next row's first field, for loops that write there directly.
+    public int getNextRowIndex() {
+        return rowCount * rowStride;
     }
 
     public boolean isFieldSet(int field) {
@@ -91,13 +105,23 @@ public final class FieldTable {
         return fieldCount;
     }
 
-    int getRowStride() {
-        return rowStride;
-    }
-
-    /// Returns the index in `bounds` of a field of the first row.
-    int getBoundIndex(int field) {
-        return indexed ? field : 2 * field;
+    /// Returns one field of all rows. The result is valid until the next call.
+    FieldBlock selectField(int field, byte[] buffer, int firstRow, int[] deferredRows) {
+        if (quote == NO_QUOTE) {
+            return new FieldBlock(
+                    buffer, bounds, indexed ? field : 2 * field, rowStride, rowCount, firstRow, deferredRows);
+        }
+        unquotedBounds = Ints.ensureCapacity(unquotedBounds, 2 * rowCount, rowCount);
+        for (int row = 0, index = field; row < rowCount; row++, index += rowStride) {
+            int quoteLength = buffer[bounds[index] + 1] == quote ? 1 : 0;
+            int start = bounds[index] + 1 + quoteLength;
+            int end = bounds[index + 1] - quoteLength;
+            // A quoted \N is text. As an escaped field, which keeps its opening quote, it bypasses the NULL test.
+            boolean escaped = isNullMarker(buffer, start, end) && quoteLength == 1;
+            unquotedBounds[2 * row] = escaped ? start - 2 : start - 1;
+            unquotedBounds[2 * row + 1] = escaped ? -end : end;
+        }
+        return new FieldBlock(buffer, unquotedBounds, 0, 2, rowCount, firstRow, deferredRows);
     }
 
     int getRowOffset(int row) {

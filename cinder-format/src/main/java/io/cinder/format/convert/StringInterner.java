@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.format.scan.Words;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// Adds strings to a dictionary, with one entry and one UTF-8 validation per distinct value where that pays. Reused
 /// from batch to batch; not thread-safe.
@@ -15,17 +16,24 @@ public final class StringInterner {
 
     /// Two words hold the bytes and the length of a string up to this size, and so identify it.
     private static final int MAX_SHORT_BYTES = 15;
-    /// 256 KB of slots, which share the L2 cache with the other columns.
+    /// 128 KB of slots, which share the L2 cache with the other columns.
     private static final int MAX_SLOT_BITS = 16;
     private static final int SAMPLE_ROW_COUNT = 1_024;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final long TAIL_MULTIPLIER = 0xC2B2_AE3D_27D4_EB4FL;
     /// No short string has this tail, because its top byte would be the length.
     private static final long LONG_STRING_TAIL = -1;
+    /// The bits of a short string's first and second word, by length.
+    private static final long[] HEAD_MASKS = IntStream.rangeClosed(0, MAX_SHORT_BYTES)
+            .mapToLong(Words::maskLowBytes)
+            .toArray();
+    private static final long[] TAIL_MASKS = IntStream.range(-Long.BYTES, Long.BYTES)
+            .mapToLong(Words::maskLowBytes)
+            .toArray();
 
     private StringDictionary dictionary = new StringDictionary();
     /// Dictionary codes plus one. 0 is an empty slot.
-    private int[] slots = new int[0];
+    private char[] slots = new char[0];
     /// Two words for each slot value. Those of the empty slot match no string.
     private long[] keys = {0, Long.MIN_VALUE};
     private int hashShift;
@@ -33,11 +41,11 @@ public final class StringInterner {
 
     /// Starts on an empty dictionary. The cost is proportional to `expectedRowCount`, so small batches stay cheap.
     public void reset(StringDictionary emptyDictionary, int expectedRowCount) {
-        int slotBits = Math.min(Integer.SIZE - Integer.numberOfLeadingZeros(expectedRowCount) + 2, MAX_SLOT_BITS);
+        int slotBits = Math.min(Integer.SIZE - Integer.numberOfLeadingZeros(expectedRowCount) + 1, MAX_SLOT_BITS);
         if (slots.length < 1 << slotBits) {
-            slots = new int[1 << slotBits];
+            slots = new char[1 << slotBits];
         } else {
-            Arrays.fill(slots, 0, 1 << slotBits, 0);
+            Arrays.fill(slots, 0, 1 << slotBits, (char) 0);
         }
         dictionary = emptyDictionary;
         hashShift = Long.SIZE - slotBits;
@@ -56,16 +64,32 @@ public final class StringInterner {
         if (length > MAX_SHORT_BYTES || !deduplicating) {
             return internLongString(buffer, start, length);
         }
-        long partialMask = (1L << (8 * length)) - 1;
-        long hasTail = (7L - length) >> 63;
-        long head = Words.readWord(buffer, start) & (partialMask | hasTail);
-        long tail = (Words.readWord(buffer, start + Long.BYTES) & partialMask & hasTail) | ((long) length << 56);
-        int slot = (int) (((head ^ (head >>> 29)) * HASH_MULTIPLIER + tail * TAIL_MULTIPLIER) >>> hashShift);
+        long head = Words.readWord(buffer, start) & HEAD_MASKS[length & MAX_SHORT_BYTES];
+        long tail = (Words.readWord(buffer, start + Long.BYTES) & TAIL_MASKS[length & MAX_SHORT_BYTES])
+                | ((long) length << 56);
+        int slot = (int) (((head + tail * TAIL_MULTIPLIER) * HASH_MULTIPLIER) >>> hashShift);
         int entry = slots[slot];
         if (((keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail)) == 0) {
             return entry - 1;
         }
-        return cacheEntry(slot, head, tail, addEntry(buffer, start, length, head | tail));
+        boolean ascii = ((head | tail) & Words.HIGH_BITS) == 0;
+        return cacheEntry(
+                slot,
+                head,
+                tail,
+                ascii ? addShortEntry(head, tail, length) : addEntry(buffer, start, length, head | tail));
+    }
+
+    /// Writes two whole words, for which the dictionary's padding has room.
+    private int addShortEntry(long head, long tail, int length) {
+        int code = dictionary.getEntryCount();
+        int offset = dictionary.getSizeBytes();
+        dictionary.ensureCapacity(code + 1, offset + length);
+        Words.writeWord(dictionary.getBytes(), offset, head);
+        Words.writeWord(dictionary.getBytes(), offset + Long.BYTES, tail);
+        dictionary.getOffsets()[code + 1] = offset + length;
+        dictionary.setEntryCount(code + 1);
+        return code;
     }
 
     private int internLongString(byte[] buffer, int start, int length) {
@@ -97,17 +121,38 @@ public final class StringInterner {
 
     /// `allBits` is the OR of words that cover the string, which shows whether it is ASCII.
     private int addEntry(byte[] buffer, int start, int length, long allBits) {
-        boolean valid = (allBits & Words.HIGH_BITS) == 0 || Utf8.isWellFormed(buffer, start, length);
+        boolean valid = (allBits & Words.HIGH_BITS) == 0 || isValidUtf8(buffer, start, start + length);
         return valid ? dictionary.addEntry(buffer, start, length) : INVALID_UTF8;
     }
 
+    /// Skips ASCII a word at a time, and validates each run of other bytes, since no sequence spans two runs.
+    private static boolean isValidUtf8(byte[] buffer, int start, int end) {
+        int position = start;
+        while (position < end) {
+            long highBits = Words.readWord(buffer, position) & Words.HIGH_BITS;
+            if (highBits == 0) {
+                position += Long.BYTES;
+                continue;
+            }
+            position += Words.getFirstIndex(highBits);
+            int runStart = position;
+            while (position < end && buffer[position] < 0) {
+                position++;
+            }
+            if (!Utf8.isWellFormed(buffer, runStart, position - runStart)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private int cacheEntry(int slot, long head, long tail, int code) {
-        if (code != INVALID_UTF8) {
+        if (code != INVALID_UTF8 && code < Character.MAX_VALUE) {
             int entry = code + 1;
             if (2 * entry >= keys.length) {
                 keys = Arrays.copyOf(keys, 4 * entry);
             }
-            slots[slot] = entry;
+            slots[slot] = (char) entry;
             keys[2 * entry] = head;
             keys[2 * entry + 1] = tail;
         }

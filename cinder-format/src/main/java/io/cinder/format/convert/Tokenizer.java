@@ -22,7 +22,7 @@ public interface Tokenizer {
     /// Reads records until the table is full or the range ends.
     void readRecords() throws MalformedRecordException;
 
-    /// Decodes a field that was set as escaped into `target`, and returns its length, which is at most `end - start`.
+    /// Decodes an escaped field into the padded `target`, and returns its length, which is at most `end - start`.
     int unescapeField(int start, int end, byte[] target) throws InvalidValueException;
 
     /// Returns whether a blank field means NULL in a column that is not a string.

@@ -38,7 +38,7 @@ final class WideDecimalConverter implements FastConverter {
     }
 
     private boolean parseNumber(byte[] buffer, int start, int end) {
-        int sign = Digits.getSignMask(buffer, start);
+        int sign = buffer[start] == '-' ? -1 : 0;
         int integerStart = start - sign;
         int integerEnd = ByteSearch.skipDigits(buffer, integerStart, end);
         int fractionStart = Math.min(integerEnd + 1, end);

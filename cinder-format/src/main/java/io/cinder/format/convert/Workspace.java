@@ -1,13 +1,16 @@
 package io.cinder.format.convert;
 
 import com.google.common.primitives.Ints;
+import io.cinder.format.scan.ByteMasks;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The arrays that conversion reuses from batch to batch, whatever the table. Not thread-safe.
 public final class Workspace {
     private final FieldTable table = new FieldTable(FieldTable.BLOCK_BOUND_COUNT);
     private final List<StringInterner> interners = new ArrayList<>();
+    private final @Nullable NumberKernel numberKernel = ByteMasks.HAS_VECTOR_API ? new NumberKernel() : null;
     private int[] deferredRows = new int[0];
     private int[] rowOffsets = new int[0];
 
@@ -18,6 +21,11 @@ public final class Workspace {
 
     FieldTable getTable() {
         return table;
+    }
+
+    @Nullable
+    NumberKernel getNumberKernel() {
+        return numberKernel;
     }
 
     StringInterner getInterner(int index) {

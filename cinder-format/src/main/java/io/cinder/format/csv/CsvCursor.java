@@ -77,7 +77,7 @@ final class CsvCursor {
         if (!escaped) {
             return new String(buffer, fieldStart, fieldEnd - fieldStart, UTF_8);
         }
-        byte[] text = new byte[fieldEnd - fieldStart];
+        byte[] text = new byte[fieldEnd - fieldStart + Long.BYTES];
         return new String(text, 0, unescapeField(fieldStart, fieldEnd, text), UTF_8);
     }
 
@@ -118,6 +118,16 @@ final class CsvCursor {
         int length = 0;
         int index = quoted ? start + 1 : start;
         while (index < end) {
+            long word = Words.readWord(buffer, index);
+            int plainCount = Math.min(
+                    Words.getFirstIndex(Words.matchFirst(word, quotePattern) | Words.matchFirst(word, escapePattern)),
+                    end - index);
+            if (plainCount > 0) {
+                Words.writeWord(target, length, word);
+                length += plainCount;
+                index += plainCount;
+                continue;
+            }
             if ((quoted && buffer[index] == syntax.quote()) || isEscapeSequence(index, end)) {
                 index++;
             }

@@ -3,8 +3,8 @@ package io.cinder.format.csv;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.scan.ByteMasks;
 
-/// Indexes the delimiters of a regular block: one without quotes and escapes, whose lines all have the expected field
-/// count and the same line ending. Not thread-safe.
+/// Indexes the delimiters of a regular block: one whose lines all have the expected field count and the same line
+/// ending, without escapes, and with quotes only around whole fields. Not thread-safe.
 final class DelimiterIndexer {
     private final CsvSyntax syntax;
     private final byte separator;
@@ -13,6 +13,7 @@ final class DelimiterIndexer {
     private final long quoteFilter;
     private final long carriageReturnFilter;
     private int lineEndByteCount;
+    private boolean hasQuotes;
 
     DelimiterIndexer(CsvSyntax syntax) {
         this.syntax = syntax;
@@ -48,27 +49,44 @@ final class DelimiterIndexer {
                 return false;
             }
         }
-        table.setIndexedRows(rowCount, fieldCount, rowStride);
+        table.setIndexedRows(rowCount, fieldCount, rowStride, hasQuotes ? syntax.quote() : FieldTable.NO_QUOTE);
         return true;
     }
 
-    /// Returns the number of delimiters, or 0 if there is a quote.
+    /// Returns the number of delimiters, or 0 if a quote is undeclared, doubled, unclosed or inside a field.
     private int indexDelimiters(byte[] buffer, int start, int end, int[] bounds) {
         bounds[0] = start - 1;
         int boundCount = 1;
         int lineEndCount = 0;
+        long quotedCarry = 0;
+        hasQuotes = false;
         for (int offset = start; offset < end; offset += ByteMasks.BLOCK_BYTES) {
             long range = ByteMasks.maskRange(offset, end);
-            if ((ByteMasks.matchByte(buffer, offset, syntax.quote()) & quoteFilter & range) != 0) {
-                return 0;
-            }
+            long quotes = ByteMasks.matchByte(buffer, offset, syntax.quote()) & quoteFilter & range;
             long carriageReturns = ByteMasks.matchByte(buffer, offset, (byte) '\r') & carriageReturnFilter;
-            long lineEnds = (ByteMasks.matchByte(buffer, offset, lineDelimiter) | carriageReturns) & range;
-            long delimiters = (ByteMasks.matchByte(buffer, offset, separator) & range) | lineEnds;
-            lineEndCount += Long.bitCount(lineEnds);
+            long lineEnds = ByteMasks.matchByte(buffer, offset, lineDelimiter) | carriageReturns;
+            long delimiters = (ByteMasks.matchByte(buffer, offset, separator) | lineEnds) & range;
+            if ((quotes | quotedCarry) != 0) {
+                long quoted = ByteMasks.computePrefixParity(quotes) ^ quotedCarry;
+                long fieldStarts = (delimiters << 1) | (bounds[boundCount - 1] == offset - 1 ? 1 : 0);
+                long fieldEnds =
+                        (delimiters >>> 1) | (isDelimiter(buffer[offset + ByteMasks.BLOCK_BYTES]) ? Long.MIN_VALUE : 0);
+                long strayQuotes = quotes & ((quoted & ~fieldStarts) | (~quoted & ~fieldEnds));
+                if (strayQuotes != 0 || syntax.quoting() != CsvSyntax.Quoting.ENCLOSED) {
+                    return 0;
+                }
+                delimiters &= ~quoted;
+                quotedCarry = quoted >> 63;
+                hasQuotes = true;
+            }
+            lineEndCount += Long.bitCount(lineEnds & delimiters);
             boundCount = ByteMasks.appendPositions(delimiters, offset, bounds, boundCount);
         }
         lineEndByteCount = lineEndCount;
-        return boundCount - 1;
+        return quotedCarry == 0 ? boundCount - 1 : 0;
+    }
+
+    private boolean isDelimiter(byte value) {
+        return value == separator || value == lineDelimiter || (value == '\r' && carriageReturnFilter != 0);
     }
 }

@@ -2,6 +2,7 @@ package io.cinder.format.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.scan.ByteSearch;
@@ -23,6 +24,7 @@ final class JsonScanner {
     private static final int CACHE_PROBE_COUNT = 4;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final byte[] NULL = "null".getBytes(UTF_8);
+    private static final int NULL_WORD = (int) Words.readWord(Arrays.copyOf(NULL, Long.BYTES), 0);
     private static final byte[] TRUE = "true".getBytes(UTF_8);
     private static final byte[] FALSE = "false".getBytes(UTF_8);
 
@@ -31,12 +33,14 @@ final class JsonScanner {
     private final @Nullable MemberPrefix[] cache = new MemberPrefix[(1 << CACHE_BITS) + CACHE_PROBE_COUNT];
     private byte[] buffer = new byte[0];
     private int limit;
+    private MemberPrefix lastPredicted;
     private int matchCount;
     private int duplicateOffset;
 
     JsonScanner(PathTree tree, FieldTable table) {
         this.root = MemberPrefix.createRoot(tree);
         this.table = table;
+        lastPredicted = root;
     }
 
     void setInput(byte[] buffer, int limit) {
@@ -64,35 +68,43 @@ final class JsonScanner {
 
     private int scanValue(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {
         byte first = peekByte(start);
-        if (first == '"') {
-            int encodedEnd = JsonStrings.findEnd(buffer, start + 1, limit);
-            setFields(node, start - owner.length, start + 1, encodedEnd);
-            return Math.abs(encodedEnd) + 1;
-        }
-        int end =
-                first <= '9' ? ByteSearch.skipNumber(buffer, start, limit) : scanOtherValue(start, node, owner, depth);
-        if (end == ByteSearch.NOT_FOUND) {
-            throw createError(start, "a value");
-        }
-        setFields(node, start - owner.length, start, first == 'n' ? FieldTable.NULL : end);
-        return end;
-    }
-
-    private int scanOtherValue(int start, PathTree node, MemberPrefix owner, int depth)
-            throws MalformedRecordException {
-        byte first = buffer[start];
-        if (first != '{' && first != '[') {
-            byte[] literal = first == 'n' ? NULL : first == 't' ? TRUE : FALSE;
-            return ByteSearch.startsWith(buffer, start, limit, literal) ? start + literal.length : ByteSearch.NOT_FOUND;
+        if (!isOpeningBracket(first)) {
+            return scanScalar(start, first, node, owner);
         }
         if (depth == MAX_DEPTH) {
             throw new MalformedRecordException(start, "the JSON nesting depth exceeds the limit of " + MAX_DEPTH);
         }
-        return first == '{' ? scanObject(start, node, owner, depth + 1) : scanArray(start, node, owner, depth + 1);
+        int end = first == '{' ? scanObject(start, node, owner, depth + 1) : scanArray(start, node, owner, depth + 1);
+        setField(node, start - owner.length, start, end);
+        return end;
     }
 
-    private void setFields(PathTree node, int memberStart, int start, int encodedEnd) {
-        for (int field : node.getFields()) {
+    private static boolean isOpeningBracket(byte value) {
+        return (value | 0x20) == '{';
+    }
+
+    private int scanScalar(int start, byte first, PathTree node, MemberPrefix owner) throws MalformedRecordException {
+        if (first == '"') {
+            int encodedEnd = JsonStrings.findEnd(buffer, start + 1, limit);
+            setField(node, start - owner.length, start + 1, encodedEnd);
+            return Math.abs(encodedEnd) + 1;
+        }
+        int end = first <= '9' ? ByteSearch.skipNumber(buffer, start, limit) : skipLiteral(start, first);
+        if (end == ByteSearch.NOT_FOUND) {
+            throw createError(start, "a value");
+        }
+        setField(node, start - owner.length, start, first == 'n' ? FieldTable.NULL : end);
+        return end;
+    }
+
+    private int skipLiteral(int start, byte first) {
+        byte[] literal = first == 'n' ? NULL : first == 't' ? TRUE : FALSE;
+        return ByteSearch.startsWith(buffer, start, limit, literal) ? start + literal.length : ByteSearch.NOT_FOUND;
+    }
+
+    private void setField(PathTree node, int memberStart, int start, int encodedEnd) {
+        int field = node.getField();
+        if (field != FieldMapping.ABSENT) {
             if (table.isFieldSet(field)) {
                 duplicateOffset = memberStart + 1;
             }
@@ -103,28 +115,66 @@ final class JsonScanner {
 
     private int scanObject(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {
         int position = start;
-        MemberPrefix previous = null;
-        MemberPrefix prefix = owner.firstNested != null && owner.firstNested.parent == node ? owner.firstNested : null;
+        MemberPrefix previous = owner.getObjectStart(node);
         while (true) {
-            if (prefix == null
-                    || !prefix.matchesInput(buffer, position, limit)
-                    || buffer[position + prefix.length] <= ' ') {
-                int next = skipWhitespace(previous == null ? position + 1 : position);
-                if (peekByte(next) == '}') {
-                    return next + 1;
-                }
-                if (previous == null) {
-                    prefix = parsePrefix(position, next, node);
-                    owner.firstNested = prefix;
-                } else {
-                    prefix = parsePrefix(position, skipToken(next, ',', "',' or '}'"), node);
-                    previous.successor = prefix;
-                }
+            position = scanPredictedMembers(position, previous);
+            previous = lastPredicted;
+            int next = skipWhitespace(position == start ? position + 1 : position);
+            if (peekByte(next) == '}') {
+                return next + 1;
             }
-            position = scanValue(position + prefix.length, prefix.child, prefix, depth);
+            MemberPrefix prefix =
+                    parsePrefix(position, position == start ? next : skipToken(next, ',', "',' or '}'"), node);
+            previous.successor = prefix;
             previous = prefix;
-            prefix = prefix.successor;
+            position = scanValue(position + prefix.length, prefix.child, prefix, depth);
         }
+    }
+
+    /// The fast loop. Consumes members while their keys are as predicted and their values are numbers, nulls or strings
+    /// without escapes. Returns the end of the last one, and leaves its prefix in `lastPredicted`.
+    private int scanPredictedMembers(int start, MemberPrefix previous) {
+        byte[] input = buffer;
+        int[] bounds = table.getBounds();
+        int rowIndex = table.getNextRowIndex();
+        int position = start;
+        int fieldCount = 0;
+        for (MemberPrefix prefix = previous.successor;
+                prefix != null && prefix.matchesInput(input, position, limit);
+                prefix = prefix.successor) {
+            int valueStart = position + prefix.length;
+            long word = Words.readWord(input, valueStart);
+            int valueEnd;
+            int memberEnd;
+            if ((byte) word == '"') {
+                valueStart++;
+                valueEnd = JsonStrings.findSpecialByte(input, valueStart, limit);
+                memberEnd = input[valueEnd] == '"' ? valueEnd + 1 : ByteSearch.NOT_FOUND;
+            } else if ((int) word == NULL_WORD) {
+                valueEnd = FieldTable.NULL;
+                memberEnd = valueStart + NULL.length;
+            } else {
+                valueEnd = ByteSearch.skipNumber(input, valueStart, limit);
+                memberEnd = valueEnd;
+            }
+            if (Integer.compareUnsigned(memberEnd, limit) >= 0) {
+                break;
+            }
+            if (prefix.field != FieldMapping.ABSENT) {
+                int index = rowIndex + 2 * prefix.field;
+                if (bounds[index + 1] != FieldTable.MISSING) {
+                    break;
+                }
+                bounds[index] = valueStart - 1;
+                bounds[index + 1] = valueEnd;
+                fieldCount++;
+            }
+            position = memberEnd;
+            previous = prefix;
+        }
+        matchCount += fieldCount;
+        lastPredicted = previous;
+        return position;
     }
 
     private int scanArray(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {

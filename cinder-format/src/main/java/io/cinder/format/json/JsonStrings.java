@@ -44,19 +44,18 @@ final class JsonStrings {
         return length;
     }
 
-    private static int findSpecialByte(byte[] buffer, int start, int limit) {
-        int position = start;
-        while (position < limit) {
+    /// Returns the offset of the next quote, backslash or control character, or an offset from `limit` on.
+    static int findSpecialByte(byte[] buffer, int start, int limit) {
+        for (int position = start; position < limit; position += Long.BYTES) {
             long word = Words.readWord(buffer, position);
             long matches = Words.matchFirst(word, QUOTES)
                     | Words.matchFirst(word, BACKSLASHES)
                     | Words.matchFirstBelow(word, ' ');
-            position += Words.getFirstIndex(matches);
             if (matches != 0) {
-                break;
+                return position + Words.getFirstIndex(matches);
             }
         }
-        return position;
+        return limit;
     }
 
     private static int findEscapedEnd(byte[] buffer, int start, int firstSpecial, int limit)

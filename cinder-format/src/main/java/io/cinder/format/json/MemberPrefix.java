@@ -8,55 +8,65 @@ import org.jspecify.annotations.Nullable;
 /// its punctuation and whitespace. Equal bytes mean the same key and valid syntax, so one comparison replaces both the
 /// parsing and the lookup of a key.
 final class MemberPrefix {
-    private static final int INLINE_BYTES = 3 * Long.BYTES;
+    private static final int INLINE_BYTES = 2 * Long.BYTES;
 
     final PathTree parent;
     final PathTree child;
+    final int field;
     final int length;
     /// The prefix that followed this one most recently, which is the prediction for the next object.
     @Nullable
     MemberPrefix successor;
-    /// The first prefix inside this member's value, when that was last an object.
-    @Nullable
-    MemberPrefix firstNested;
 
+    private @Nullable MemberPrefix objectStart;
     private final byte[] bytes;
     private final long firstWord;
     private final long secondWord;
-    private final long thirdWord;
+
     private final long firstMask;
     private final long secondMask;
-    private final long thirdMask;
 
     MemberPrefix(PathTree parent, PathTree child, byte[] bytes) {
         this.parent = parent;
         this.child = child;
         this.bytes = bytes;
+        field = child.getField();
         length = bytes.length;
         byte[] padded = Arrays.copyOf(bytes, INLINE_BYTES);
         firstWord = Words.readWord(padded, 0);
         secondWord = Words.readWord(padded, Long.BYTES);
-        thirdWord = Words.readWord(padded, 2 * Long.BYTES);
-        firstMask = maskBytes(length);
-        secondMask = maskBytes(length - Long.BYTES);
-        thirdMask = maskBytes(length - 2 * Long.BYTES);
+
+        firstMask = Words.maskLowBytes(length);
+        secondMask = Words.maskLowBytes(length - Long.BYTES);
     }
 
-    /// Creates the holder of the predictions for values that are not members: records and array elements.
+    /// Creates an empty prefix, which only holds predictions.
     static MemberPrefix createRoot(PathTree tree) {
         return new MemberPrefix(PathTree.UNUSED, tree, new byte[0]);
     }
 
-    boolean matchesInput(byte[] buffer, int start, int limit) {
-        long difference = ((Words.readWord(buffer, start) ^ firstWord) & firstMask)
-                | ((Words.readWord(buffer, start + Long.BYTES) ^ secondWord) & secondMask)
-                | ((Words.readWord(buffer, start + 2 * Long.BYTES) ^ thirdWord) & thirdMask);
-        return difference == 0
-                && start + length <= limit
-                && (length <= INLINE_BYTES || Arrays.equals(buffer, start, start + length, bytes, 0, length));
+    /// Returns the empty prefix whose successor is the first member of the objects in this member's value.
+    MemberPrefix getObjectStart(PathTree node) {
+        if (objectStart == null || objectStart.child != node) {
+            objectStart = createRoot(node);
+        }
+        return objectStart;
     }
 
-    private static long maskBytes(int count) {
-        return count >= Long.BYTES ? -1L : (1L << (8 * Math.max(count, 0))) - 1;
+    boolean matchesInput(byte[] buffer, int start, int limit) {
+        long difference = ((Words.readWord(buffer, start) ^ firstWord) & firstMask)
+                | ((Words.readWord(buffer, start + Long.BYTES) ^ secondWord) & secondMask);
+        return difference == 0
+                && start + length <= limit
+                && (length <= INLINE_BYTES || matchesRemainder(buffer, start));
+    }
+
+    private boolean matchesRemainder(byte[] buffer, int start) {
+        for (int offset = length - Long.BYTES; offset > INLINE_BYTES - Long.BYTES; offset -= Long.BYTES) {
+            if (Words.readWord(buffer, start + offset) != Words.readWord(bytes, offset)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

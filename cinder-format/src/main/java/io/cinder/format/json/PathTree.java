@@ -1,6 +1,5 @@
 package io.cinder.format.json;
 
-import com.google.common.primitives.Ints;
 import io.cinder.format.convert.FieldMapping;
 import java.util.HashMap;
 import java.util.List;
@@ -13,13 +12,13 @@ public final class PathTree {
 
     private final boolean normalizesKeys;
     private final Map<JsonPath.Step, PathTree> children = new HashMap<>();
-    private int[] fields = new int[0];
+    private int field = FieldMapping.ABSENT;
 
     private PathTree(boolean normalizesKeys) {
         this.normalizesKeys = normalizesKeys;
     }
 
-    /// Selects field `i` by `paths[i]`, whose keys match exactly.
+    /// Selects field `i` by `paths[i]`, whose keys match exactly. Of equal paths, only the last gets the value.
     public static PathTree ofPaths(List<JsonPath> paths) {
         PathTree root = new PathTree(false);
         for (int field = 0; field < paths.size(); field++) {
@@ -37,9 +36,9 @@ public final class PathTree {
         return root;
     }
 
-    /// Returns the fields that receive this value.
-    int[] getFields() {
-        return fields;
+    /// Returns the field that receives this value, or [FieldMapping#ABSENT].
+    int getField() {
+        return field;
     }
 
     PathTree findChild(String key) {
@@ -55,6 +54,6 @@ public final class PathTree {
         for (JsonPath.Step step : steps) {
             node = node.children.computeIfAbsent(step, _ -> new PathTree(false));
         }
-        node.fields = Ints.concat(node.fields, new int[] {field});
+        node.field = field;
     }
 }

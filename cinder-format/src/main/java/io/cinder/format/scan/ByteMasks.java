@@ -3,10 +3,11 @@ package io.cinder.format.scan;
 /// Masks with one bit for each byte of a 64-byte block. Bit 0 is the first byte.
 public final class ByteMasks {
     public static final int BLOCK_BYTES = Long.SIZE;
+    public static final boolean HAS_VECTOR_API =
+            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
 
     private static final int POSITION_GROUP_SIZE = 12;
-    private static final boolean HAS_VECTOR_API =
-            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+
     /// Multiplication by this value moves the high bit of each byte into the top byte.
     private static final long GATHER_HIGH_BITS = 0x0002_0408_1020_4081L;
 

@@ -3,7 +3,7 @@ package io.cinder.format.scan;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/// The only use of the Vector API, in its own class so that it is not loaded when the module is absent.
+/// Byte comparisons with the Vector API, in their own class so that it is not loaded when the module is absent.
 final class VectorMatcher {
     private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED.length() > ByteMasks.BLOCK_BYTES
             ? ByteVector.SPECIES_512

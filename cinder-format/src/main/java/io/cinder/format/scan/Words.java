@@ -26,6 +26,11 @@ public final class Words {
         return (value & 0xFF) * LOW_BITS;
     }
 
+    /// Returns a mask of the lowest `count` bytes. `count` may be outside the range 0 to 8.
+    public static long maskLowBytes(int count) {
+        return count >= Long.BYTES ? -1L : (1L << (8 * Math.max(count, 0))) - 1;
+    }
+
     /// Matches the bytes that equal those of `pattern`. Only the lowest match is exact.
     public static long matchFirst(long word, long pattern) {
         return matchFirstBelow(word ^ pattern, 1);

@@ -1,0 +1,134 @@
+package io.cinder.format.convert;
+
+import io.cinder.format.scan.ByteMasks;
+import io.cinder.format.scan.Words;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/// Parses a column of numbers of up to 16 bytes with the Vector API, one number in each lane. It accepts an optional
+/// minus sign, digits, and exactly `scale` fractional digits. Holds only scratch arrays; not thread-safe.
+///
+/// No vector crosses a method boundary, because the JIT allocates vectors in calls that it does not inline.
+final class NumberKernel {
+    /// The decimal separator must lie in the last word of a number.
+    static final int MAX_SCALE = Long.BYTES - 1;
+
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+    private static final int LANE_COUNT = SPECIES.length();
+    /// The scratch arrays stay in the L1 cache.
+    private static final int STEP_ROW_COUNT = 512;
+    private static final long MINUS_DIGIT = '-' ^ '0';
+    private static final long INVALID_FLAG = 1L << 63;
+    private static final long NEGATIVE_FLAG = 1L << 62;
+    private static final long MAGNITUDE_BITS = NEGATIVE_FLAG - 1;
+
+    private final long[] lengths = new long[STEP_ROW_COUNT];
+    private final long[] lowWords = new long[STEP_ROW_COUNT];
+    private final long[] highWords = new long[STEP_ROW_COUNT];
+
+    /// Writes the unscaled values into `values`, and returns the number of deferred rows.
+    int parseNumbers(FieldBlock block, long[] values, int scale, byte separator, long maxMagnitude) {
+        int deferredCount = 0;
+        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += STEP_ROW_COUNT) {
+            int count = Math.min(block.rowCount() - firstRow, STEP_ROW_COUNT);
+            int maxLength = gatherWords(block, firstRow, count, Long.BYTES, lowWords);
+            parseWords(lowWords, count, 0, scale, separator);
+            if (maxLength > Long.BYTES) {
+                gatherWords(block, firstRow, count, 2 * Long.BYTES, highWords);
+                parseWords(highWords, count, Long.BYTES, 0, separator);
+                addHighWords(count, Digits.getPowerOfTen(scale == 0 ? Long.BYTES : Long.BYTES - 1));
+            }
+            deferredCount = finishValues(
+                    count, scale == 0 ? 1 : scale + 2, maxMagnitude, firstRow, block.deferredRows(), deferredCount);
+            System.arraycopy(lowWords, 0, values, block.firstRow() + firstRow, count);
+        }
+        return deferredCount;
+    }
+
+    /// Copies the word that starts `distance` bytes before each field's end, and returns the greatest field length.
+    private int gatherWords(FieldBlock block, int firstRow, int count, int distance, long[] words) {
+        byte[] buffer = block.buffer();
+        int[] bounds = block.bounds();
+        int index = block.firstIndex() + firstRow * block.rowStride();
+        int maxLength = 0;
+        for (int row = 0; row < count; row++, index += block.rowStride()) {
+            int end = bounds[index + 1];
+            int length = end - bounds[index] - 1;
+            lengths[row] = length;
+            words[row] = Words.readWord(buffer, Math.max(end - distance, 0));
+            maxLength = Math.max(maxLength, length);
+        }
+        return maxLength;
+    }
+
+    /// Replaces each word with its magnitude and flags. `laterBytes` of each field follow the word.
+    private void parseWords(long[] words, int count, int laterBytes, int scale, byte separator) {
+        long integerBytes = scale == 0 ? 0 : -1L >>> (8 * scale);
+        long separatorByte = integerBytes & ~(integerBytes >>> 8);
+        long template = Words.ZERO_DIGITS ^ (Words.broadcastByte(separator ^ '0') & separatorByte);
+        for (int row = 0; row < count; row += LANE_COUNT) {
+            LongVector length = LongVector.fromArray(SPECIES, lengths, row).sub(laterBytes);
+            LongVector unusedBits = length.min(Long.BYTES).neg().lanewise(VectorOperators.LSHL, 3);
+            LongVector field = LongVector.fromArray(SPECIES, words, row)
+                    .lanewise(VectorOperators.XOR, template)
+                    .lanewise(VectorOperators.LSHR, unusedBits)
+                    .blend(0, length.lt(1));
+            VectorMask<Long> negative = field.and(0xFF).eq(MINUS_DIGIT).and(length.lt(Long.BYTES + 1));
+            LongVector text = field.sub(MINUS_DIGIT, negative).lanewise(VectorOperators.LSHL, unusedBits);
+            LongVector errors = text.add(0x76 * Words.LOW_BITS)
+                    .or(text)
+                    .and(Words.HIGH_BITS)
+                    .or(text.and(separatorByte));
+            // Move the integer part over the separator, and combine the digits as Digits.parseWord does.
+            LongVector digits =
+                    text.lanewise(VectorOperators.LSHL, 8).and(integerBytes).or(text.and(~integerBytes));
+            LongVector quads = digits.reinterpretAsShorts()
+                    .mul((short) (10 * 256 + 1))
+                    .lanewise(VectorOperators.LSHR, 8)
+                    .reinterpretAsInts()
+                    .mul(100 * 65_536 + 1)
+                    .lanewise(VectorOperators.LSHR, 16)
+                    .reinterpretAsLongs();
+            quads.and(0xFFFF)
+                    .mul(10_000)
+                    .add(quads.lanewise(VectorOperators.LSHR, 32))
+                    .add(NEGATIVE_FLAG, negative)
+                    .blend(INVALID_FLAG, errors.compare(VectorOperators.NE, 0))
+                    .intoArray(words, row);
+        }
+    }
+
+    private void addHighWords(int count, long factor) {
+        for (int row = 0; row < count; row += LANE_COUNT) {
+            LongVector high = LongVector.fromArray(SPECIES, highWords, row);
+            LongVector.fromArray(SPECIES, lowWords, row)
+                    .add(high.and(MAGNITUDE_BITS).mul(factor))
+                    .or(high.and(~MAGNITUDE_BITS))
+                    .intoArray(lowWords, row);
+        }
+    }
+
+    /// Applies the signs, and appends the rows that are invalid, too short, too long or too large to `deferredRows`.
+    private int finishValues(
+            int count, int minLength, long maxMagnitude, int firstRow, int[] deferredRows, int deferredCount) {
+        for (int row = 0; row < count; row += LANE_COUNT) {
+            LongVector word = LongVector.fromArray(SPECIES, lowWords, row);
+            LongVector length = LongVector.fromArray(SPECIES, lengths, row);
+            LongVector magnitude = word.and(MAGNITUDE_BITS);
+            LongVector sign = word.lanewise(VectorOperators.LSHR, 62).and(1).neg();
+            magnitude.lanewise(VectorOperators.XOR, sign).sub(sign).intoArray(lowWords, row);
+            long failures = word.or(length.add(sign).sub(minLength))
+                            .or(length.neg().add(2 * Long.BYTES))
+                            .or(magnitude.neg().add(maxMagnitude))
+                            .lt(0)
+                            .toLong()
+                    & ByteMasks.maskRange(row, count);
+            for (; failures != 0; failures &= failures - 1) {
+                deferredRows[deferredCount++] = firstRow + row + Long.numberOfTrailingZeros(failures);
+            }
+        }
+        return deferredCount;
+    }
+}
