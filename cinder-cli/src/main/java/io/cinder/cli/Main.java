@@ -28,7 +28,6 @@ import picocli.CommandLine.ScopeType;
         name = "cinder",
         description = "Exactly-once ingest for a replicated columnar store.",
         mixinStandardHelpOptions = true,
-        showDefaultValues = true,
         sortOptions = false,
         abbreviateSynopsis = true,
         usageHelpWidth = 110,

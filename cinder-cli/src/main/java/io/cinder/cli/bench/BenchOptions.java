@@ -11,17 +11,22 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /// The workload options of `cinder bench`. Releases are compared through them, so their names and defaults are fixed.
 final class BenchOptions {
     private static final long MAX_BATCH_BYTES = 1_000_000_000;
 
-    @Option(names = "--scenario", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+    @Option(
+            names = "--scenario",
+            paramLabel = "NAME",
+            description = "One of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     Scenario scenario = Scenario.STEADY;
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "Format of the batches: csv or json.")
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "Format of the batches: csv or json. Default: ${DEFAULT-VALUE}.")
     BodyFormat format = BodyFormat.CSV;
 
     @Option(
@@ -43,7 +48,8 @@ final class BenchOptions {
     @Option(
             names = "--rate",
             paramLabel = "PER_SECOND",
-            description = "Push open-loop at this rate. With 0, the clients saturate the cluster.")
+            description =
+                    "Push open-loop at this rate. With 0, the clients saturate the cluster. Default: ${DEFAULT-VALUE}.")
     double pushesPerSecond;
 
     @Option(
@@ -61,37 +67,39 @@ final class BenchOptions {
     @Nullable
     Long totalBytes;
 
-    @Option(names = "--query-rate", paramLabel = "PER_SECOND", description = "Rate of dashboard queries.")
+    @Option(
+            names = "--query-rate",
+            paramLabel = "PER_SECOND",
+            description = "Rate of dashboard queries. Default: ${DEFAULT-VALUE}.")
     double queriesPerSecond = 10;
 
-    @Option(names = "--duplicate-ratio", paramLabel = "RATIO", description = "Share of batches that are sent twice.")
+    @Option(
+            names = "--duplicate-ratio",
+            paramLabel = "RATIO",
+            description = "Share of batches that are sent twice. Default: ${DEFAULT-VALUE}.")
     double duplicateRatio = 0.02;
 
     @Option(
             names = "--warmup",
             defaultValue = "20s",
             paramLabel = "DURATION",
-            description = "Unmeasured load on another table first.")
+            description = "Unmeasured load on another table first. Default: ${DEFAULT-VALUE}.")
     Duration warmup = Duration.ZERO;
 
     @Option(
             names = "--request-timeout",
             defaultValue = "10s",
             paramLabel = "DURATION",
-            description = "When a client retries a push or abandons a query.")
+            description = "When a client retries a push or abandons a query. Default: ${DEFAULT-VALUE}.")
     Duration requestTimeout = Duration.ZERO;
 
     @Option(
             names = "--disk",
             paramLabel = "STATE",
-            description = "Disk after kill-node and kill-leader: own, old or empty.")
+            description = "Disk after kill-node and kill-leader: own, old or empty. Default: ${DEFAULT-VALUE}.")
     DiskState diskState = DiskState.OWN;
 
-    @Option(
-            names = "--seed",
-            paramLabel = "NUMBER",
-            showDefaultValue = Visibility.NEVER,
-            description = "Seed of the data; random by default.")
+    @Option(names = "--seed", paramLabel = "NUMBER", description = "Seed of the data; random by default.")
     long seed = new Random().nextInt(Integer.MAX_VALUE);
 
     void checkValues() {

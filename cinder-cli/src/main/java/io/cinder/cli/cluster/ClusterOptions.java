@@ -10,10 +10,13 @@ import picocli.CommandLine.Option;
 
 /// The size and settings of a new local cluster. A command declares it as a `@Mixin`; a test assigns its fields.
 public final class ClusterOptions {
-    @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes. Default: ${DEFAULT-VALUE}.")
     public int nodeCount = 4;
 
-    @Option(names = "--coordinators", paramLabel = "COUNT", description = "Number of coordinators.")
+    @Option(
+            names = "--coordinators",
+            paramLabel = "COUNT",
+            description = "Number of coordinators. Default: ${DEFAULT-VALUE}.")
     public int coordinatorCount = 3;
 
     @Option(
@@ -31,7 +34,7 @@ public final class ClusterOptions {
     @Option(
             names = "--coordinator-heap-mb",
             paramLabel = "MIB",
-            description = "Heap of each coordinator, whose labels are on disk.")
+            description = "Heap of each coordinator, whose labels are on disk. Default: ${DEFAULT-VALUE}.")
     public int coordinatorHeapMebibytes = 512;
 
     @Option(

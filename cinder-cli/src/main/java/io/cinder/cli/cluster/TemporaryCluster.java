@@ -17,13 +17,19 @@ public final class TemporaryCluster implements Closeable {
         this.ports = ports;
     }
 
-    /// Returns when the cluster accepts loads.
-    public static TemporaryCluster start(ClusterOptions options) throws IOException {
+    /// Writes the configuration, and launches nothing.
+    public static TemporaryCluster create(ClusterOptions options) throws IOException {
         PortRange ports = PortRange.reservePorts(options.getPortCount());
         Path directory = Files.createTempDirectory("cinder-");
         LocalCluster.initializeDirectory(directory, ports.getBasePort(), options);
         var temporary = new TemporaryCluster(LocalCluster.open(directory, ProcessLifetime.ATTACHED), ports);
         Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
+        return temporary;
+    }
+
+    /// Returns when the cluster accepts loads.
+    public static TemporaryCluster start(ClusterOptions options) throws IOException {
+        TemporaryCluster temporary = create(options);
         try {
             temporary.cluster.start();
             return temporary;

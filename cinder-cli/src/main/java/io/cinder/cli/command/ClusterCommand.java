@@ -40,7 +40,10 @@ public final class ClusterCommand {
             description =
                     "Create a cluster, or start the stopped processes of an existing one with their earlier settings. Returns when it accepts loads.")
     static final class Start extends Subcommand {
-        @Option(names = "--base-port", paramLabel = "PORT", description = "First port; each process gets 10.")
+        @Option(
+                names = "--base-port",
+                paramLabel = "PORT",
+                description = "First port; each process gets 10. Default: ${DEFAULT-VALUE}.")
         int basePort = 8030;
 
         @Mixin

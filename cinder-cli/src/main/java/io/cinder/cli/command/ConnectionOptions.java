@@ -32,7 +32,7 @@ public final class ConnectionOptions {
             description = "HTTP URLs of nodes. The password is read from " + PASSWORD_VARIABLE + ".")
     List<URI> nodeUrls = new ArrayList<>();
 
-    @Option(names = "--user", paramLabel = "NAME", description = "User for --url.")
+    @Option(names = "--user", paramLabel = "NAME", description = "User for --url. Default: ${DEFAULT-VALUE}.")
     String user = "root";
 
     public boolean isSpecified() {

@@ -53,14 +53,17 @@ public final class LoadCommand extends BaseCommand {
                     "Load option, such as format=csv_with_names. The file extension sets the default format and compression.")
     Map<String, String> options = new LinkedHashMap<>();
 
-    @Option(names = "--parallelism", paramLabel = "COUNT", description = "Number of files in progress.")
+    @Option(
+            names = "--parallelism",
+            paramLabel = "COUNT",
+            description = "Number of files in progress. Default: ${DEFAULT-VALUE}.")
     int parallelism = 4;
 
     @Option(
             names = "--retry-timeout",
             defaultValue = "2m",
             paramLabel = "DURATION",
-            description = "How long to retry each file.")
+            description = "How long to retry each file. Default: ${DEFAULT-VALUE}.")
     Duration retryTimeout = Duration.ZERO;
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files to load.")

@@ -41,14 +41,17 @@ public final class SqlCommand extends BaseCommand {
     @Nullable
     String database;
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "Output format: table, csv or json.")
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "Output format: table, csv or json. Default: ${DEFAULT-VALUE}.")
     ResultFormat format = ResultFormat.TABLE;
 
     @Option(
             names = "--timeout",
             defaultValue = "10m",
             paramLabel = "DURATION",
-            description = "How long to wait for each statement.")
+            description = "How long to wait for each statement. Default: ${DEFAULT-VALUE}.")
     Duration timeout = Duration.ZERO;
 
     @Parameters(paramLabel = "SQL", description = "Statements, separated by semicolons.")

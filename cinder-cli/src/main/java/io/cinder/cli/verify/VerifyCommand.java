@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -42,17 +41,20 @@ public final class VerifyCommand extends BaseCommand {
             names = "--duration",
             defaultValue = "60s",
             paramLabel = "DURATION",
-            description = "How long to start new faults.")
+            description = "How long to start new faults. Default: ${DEFAULT-VALUE}.")
     Duration duration = Duration.ZERO;
 
     @Option(
             names = "--seed",
             paramLabel = "NUMBER",
-            showDefaultValue = Visibility.NEVER,
             description = "Seed of the faults and the clients; random by default.")
     long seed = new Random().nextInt(Integer.MAX_VALUE);
 
-    @Option(names = "--faults", split = ",", paramLabel = "NAME", description = "Faults to inject.")
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Faults to inject. Default: ${DEFAULT-VALUE}.")
     List<FaultKind> faultKinds = new ArrayList<>(List.of(FaultKind.values()));
 
     @Option(
