@@ -8,6 +8,7 @@ import io.cinder.cli.command.CredentialsCommand;
 import io.cinder.cli.command.DemoCommand;
 import io.cinder.cli.command.LoadCommand;
 import io.cinder.cli.command.SqlCommand;
+import io.cinder.cli.compare.CompareCommand;
 import io.cinder.cli.support.Quantities;
 import io.cinder.cli.verify.VerifyCommand;
 import io.cinder.client.ClientException;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             SqlCommand.class,
             DemoCommand.class,
             BenchCommand.class,
+            CompareCommand.class,
             VerifyCommand.class,
             CredentialsCommand.class,
             GenerateCompletion.class,

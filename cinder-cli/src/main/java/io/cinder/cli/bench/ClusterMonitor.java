@@ -19,7 +19,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /// Reads the metrics and the status of the servers, over HTTP.
-final class ClusterMonitor implements AutoCloseable {
+public final class ClusterMonitor implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -32,12 +32,12 @@ final class ClusterMonitor implements AutoCloseable {
     private final List<RawHttpClient> processes;
 
     /// The values of each time series, one per process that has it.
-    record Metrics(ListMultimap<String, Double> valuesBySeries) {
-        double getCpuSeconds() {
+    public record Metrics(ListMultimap<String, Double> valuesBySeries) {
+        public double getCpuSeconds() {
             return getValues("process_cpu_seconds_total").sum();
         }
 
-        double getStoredMegabytes() {
+        public double getStoredMegabytes() {
             return getValues("cinder_storage_stored_bytes").sum() / 1e6;
         }
 
@@ -52,7 +52,7 @@ final class ClusterMonitor implements AutoCloseable {
         }
     }
 
-    ClusterMonitor(ClientConfig config, List<URI> coordinatorUrls) {
+    public ClusterMonitor(ClientConfig config, List<URI> coordinatorUrls) {
         Function<URI, RawHttpClient> createClient = url -> new RawHttpClient(url, config.formatAuthorization());
         nodes = config.nodeUrls().stream().map(createClient).toList();
         processes = Stream.concat(nodes.stream(), coordinatorUrls.stream().map(createClient))
@@ -63,7 +63,7 @@ final class ClusterMonitor implements AutoCloseable {
         return processes.size();
     }
 
-    Metrics fetchAllMetrics() {
+    public Metrics fetchAllMetrics() {
         return fetchMetrics(processes);
     }
 
@@ -73,7 +73,7 @@ final class ClusterMonitor implements AutoCloseable {
 
     /// Waits until every replica is complete and compacted and the segment logs are reclaimed. Returns false on
     /// timeout.
-    boolean waitUntilSettled() {
+    public boolean waitUntilSettled() {
         return Waits.pollCondition(SETTLE_TIMEOUT, () -> {
             Waits.sleepFor(SETTLE_POLL_INTERVAL);
             return nodes.stream().allMatch(ClusterMonitor::isSettled)

@@ -5,7 +5,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// The columns of the sales table, in order.
-enum SalesColumn {
+public enum SalesColumn {
     STORE_ID("INT NOT NULL"),
     SKU("VARCHAR(16) NOT NULL"),
     SOLD_AT("DATETIME NOT NULL"),
@@ -33,7 +33,11 @@ enum SalesColumn {
                 .collect(Collectors.joining(", "));
     }
 
-    String getColumnName() {
+    public String getSqlType() {
+        return sqlType;
+    }
+
+    public String getColumnName() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -1,0 +1,39 @@
+package io.cinder.cli.compare;
+
+import io.cinder.cli.workload.RequestSample;
+import java.nio.file.Path;
+import java.util.List;
+
+/// A compared system, with a database that is empty at first.
+interface Engine extends AutoCloseable {
+    String getName();
+
+    /// Returns how many threads may call [#loadBatch] at once.
+    default int getClientCount() {
+        return 1;
+    }
+
+    void createTable(String table, TableShape shape);
+
+    /// Returns when the rows of `file` are durable and visible.
+    RequestSample loadBatch(Workload workload, String table, String label, Path file);
+
+    /// Returns when the background work that the loads caused has ended.
+    void waitUntilSettled();
+
+    List<List<String>> executeStatement(String sql);
+
+    Usage measureUsage();
+
+    @Override
+    void close();
+
+    default RequestSample timeStatement(String sql) {
+        long startNanos = System.nanoTime();
+        executeStatement(sql);
+        return new RequestSample(startNanos, startNanos, System.nanoTime(), 0, 0);
+    }
+
+    /// Totals since the engine started.
+    record Usage(double cpuSeconds, double storedMegabytesPerCopy) {}
+}
