@@ -11,6 +11,7 @@ import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.publish.PollPublishes;
@@ -18,6 +19,7 @@ import io.cinder.protocol.rpc.Rpc;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,11 @@ public final class Coordinator {
         @Override
         public void startEpoch(long logIndex) {
             state.processor().applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
+        }
+
+        @Override
+        public Optional<ClusterIdentity> findClusterIdentity() {
+            return state.processor().getStore().findClusterIdentity();
         }
 
         @Override

@@ -1,5 +1,8 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.protocol.membership.ClusterIdentity;
+import java.util.Optional;
+
 /// The deterministic state that the log drives. All calls are on the event loop.
 ///
 /// The whole state, with its applied index, is in a [io.cinder.coordinator.store.KeyValueStore], so a log snapshot is a
@@ -9,6 +12,9 @@ public interface StateMachine {
     Object applyEntry(long logIndex, byte[] entry);
 
     long getAppliedIndex();
+
+    /// Returns the identity that the first entry created.
+    Optional<ClusterIdentity> findClusterIdentity();
 
     /// Discards the state in memory and reads it from the store, after a checkpoint replaced the store's contents.
     void reloadState();

@@ -1,0 +1,126 @@
+package io.cinder.coordinator.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.runtime.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The entries after one snapshot, in memory and in the [BlockFile] `log-<snapshot index>`. It is for one thread.
+///
+/// A block holds the entries of one sync. An entry replaces all earlier ones with the same or a higher index, so a
+/// truncation needs no record.
+final class EntryLog implements Closeable {
+    private static final int MAGIC = 0x434E524C; // "CNRL"
+    private static final String FILE_PREFIX = "log-";
+    /// Limits what one corrupt block of a rewritten file takes with it.
+    private static final int REWRITE_BLOCK_ENTRY_COUNT = 256;
+    private static final RecordCodec<Block> CODEC = RecordCodec.of(Block.class);
+
+    record Block(List<RaftEntry> entries) {}
+
+    private final Disk disk;
+    private final LogPosition base;
+    private final List<RaftEntry> entries = new ArrayList<>();
+    private int syncedEntryCount;
+    private @Nullable BlockFile file;
+
+    EntryLog(Disk disk, LogPosition base) {
+        this.disk = disk;
+        this.base = base;
+    }
+
+    /// Reads the valid prefix of the file, and returns false if the file is missing or corrupt.
+    boolean readFile() throws IOException {
+        if (!disk.exists(getFileName())) {
+            return false;
+        }
+        BlockFile.Contents contents = BlockFile.readFile(disk, getFileName(), MAGIC);
+        contents.payloads().forEach(payload -> CODEC.decode(payload).entries().forEach(this::appendEntry));
+        return !contents.corrupt();
+    }
+
+    /// Writes all entries to a new file. An existing file is never continued: its end may be torn, and after a failed
+    /// sync the page cache can hold bytes that the disk does not.
+    void rewriteFile(int preallocationBytes) throws IOException {
+        List<byte[]> payloads = new ArrayList<>();
+        Lists.partition(entries, REWRITE_BLOCK_ENTRY_COUNT)
+                .forEach(part -> payloads.add(CODEC.encode(new Block(part))));
+        // Without a block after them, corruption of the last entries would look like a torn write.
+        payloads.add(CODEC.encode(new Block(List.of())));
+        file = BlockFile.replaceFile(disk, getFileName(), MAGIC, payloads, preallocationBytes);
+        syncedEntryCount = entries.size();
+    }
+
+    void deleteOtherFiles() throws IOException {
+        for (String name : disk.listDirectory("")) {
+            if (name.startsWith(FILE_PREFIX) && !name.equals(getFileName())) {
+                disk.delete(name);
+            }
+        }
+    }
+
+    /// Returns the log that follows a snapshot at `position`. It is empty unless this log contains that position.
+    EntryLog copySuffix(LogPosition position) {
+        var suffix = new EntryLog(disk, position);
+        long entryCount = position.index() - base.index();
+        if (entryCount <= entries.size()
+                && entries.get((int) entryCount - 1).position().equals(position)) {
+            suffix.entries.addAll(entries.subList((int) entryCount, entries.size()));
+        }
+        return suffix;
+    }
+
+    void appendEntry(RaftEntry entry) {
+        truncateFrom(entry.position().index());
+        entries.add(entry);
+    }
+
+    void truncateFrom(long logIndex) {
+        entries.subList(Math.toIntExact(logIndex - base.index() - 1), entries.size())
+                .clear();
+        syncedEntryCount = Math.min(syncedEntryCount, entries.size());
+    }
+
+    /// Makes all appended entries durable with one write and one sync.
+    void syncEntries() throws IOException {
+        if (syncedEntryCount < entries.size()) {
+            requireNonNull(file)
+                    .appendBlock(CODEC.encode(new Block(entries.subList(syncedEntryCount, entries.size()))));
+            syncedEntryCount = entries.size();
+        }
+    }
+
+    List<RaftEntry> getEntries() {
+        return Collections.unmodifiableList(entries);
+    }
+
+    LogPosition getBasePosition() {
+        return base;
+    }
+
+    LogPosition getLastPosition() {
+        return entries.isEmpty() ? base : entries.getLast().position();
+    }
+
+    long getSizeBytes() {
+        return file == null ? 0 : file.getSizeBytes();
+    }
+
+    String getFileName() {
+        return FILE_PREFIX + base.index();
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}

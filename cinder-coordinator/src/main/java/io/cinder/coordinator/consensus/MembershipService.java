@@ -1,0 +1,198 @@
+package io.cinder.coordinator.consensus;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.AddCoordinator;
+import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.ListCoordinators;
+import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
+import io.cinder.protocol.membership.ListCoordinators.Role;
+import io.cinder.protocol.rpc.Empty;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/// Lists, adds and drops members, and transfers leadership, on a session that leads. Confined to the event loop.
+///
+/// Members change one at a time. A new member is a learner until it has caught up, so that it never delays a commit.
+final class MembershipService {
+    /// A request that waits longer fails with `TIMEOUT`, and its client repeats it.
+    private static final int MAX_PROMOTION_POLL_COUNT = 100;
+
+    private final Scheduler scheduler;
+    private final RaftSession session;
+    private final RaftNodeImpl node;
+    private final PeerProber prober;
+    private long previousCommitIndex = Long.MAX_VALUE;
+
+    MembershipService(Scheduler scheduler, RaftSession session, PeerProber prober) {
+        this.scheduler = scheduler;
+        this.session = session;
+        this.node = session.getNode();
+        this.prober = prober;
+    }
+
+    CompletableFuture<ListCoordinators.Response> listMembers() {
+        return session.confirmLeadership()
+                .thenApply(_ -> new ListCoordinators.Response(
+                        streamMembers().map(this::describeMember).toList()));
+    }
+
+    CompletableFuture<Empty> addMember(AddCoordinator request) {
+        return prober.fetchStatus(request.address())
+                .handle((status, failure) -> {
+                    if (failure != null
+                            || !status.name().equals(request.name())
+                            || !status.address().equals(request.address())) {
+                        throw new CinderException(
+                                ErrorCode.INVALID_ARGUMENT,
+                                "No coordinator with name=%s answers at address=%s; start it first"
+                                        .formatted(request.name(), request.address()));
+                    }
+                    return request;
+                })
+                .thenCompose(this::addLearner)
+                .thenCompose(member -> {
+                    var promotion = new CompletableFuture<Empty>();
+                    pollPromotion(member, promotion, 0);
+                    return promotion;
+                });
+    }
+
+    CompletableFuture<Empty> dropMember(DropCoordinator request) {
+        return session.confirmLeadership()
+                .thenCompose(_ -> streamMembers()
+                        .filter(member -> member.name().equals(request.name()))
+                        .findFirst()
+                        .map(this::removeMember)
+                        .orElseGet(() -> {
+                            checkNoChangePending();
+                            return CompletableFuture.completedFuture(Empty.INSTANCE);
+                        }));
+    }
+
+    /// Promotes a learner that holds all entries that were committed at the previous call.
+    void promoteLearner() {
+        if (session.isLeader() && node.getStatus() == RaftNodeStatus.ACTIVE) {
+            streamMembers()
+                    .filter(member -> !node.state().isVotingMember(member) && isResponsive(member))
+                    .filter(member -> describeMember(member).logIndex() >= Math.max(1, previousCommitIndex))
+                    .findFirst()
+                    // After a failure, the next call or the next leader tries again.
+                    .ifPresent(member -> Futures.addCallback(
+                            changeMember(member, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER),
+                            scheduler,
+                            _ -> {},
+                            _ -> {}));
+        }
+        previousCommitIndex = node.state().commitIndex();
+    }
+
+    /// Asks the most up-to-date follower to take over. Completes normally also if there is none, or it fails.
+    CompletableFuture<Empty> transferLeadership() {
+        return streamVotersExcept(session.getLocalMember())
+                .filter(this::isResponsive)
+                .max(Comparator.comparingLong(member -> describeMember(member).logIndex()))
+                .map(successor -> session.trackCall(node.transferLeadership(successor), ErrorCode.NOT_LEADER)
+                        .handle((_, _) -> Empty.INSTANCE))
+                .orElse(CompletableFuture.completedFuture(Empty.INSTANCE));
+    }
+
+    private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
+        for (GroupMember member : streamMembers().toList()) {
+            boolean sameName = member.name().equals(request.name());
+            if (sameName != member.address().equals(request.address())) {
+                throw new CinderException(
+                        ErrorCode.ALREADY_EXISTS,
+                        "Member %s has the same name or address; drop it first".formatted(member));
+            }
+            if (sameName) {
+                return CompletableFuture.completedFuture(member);
+            }
+        }
+        var learner = new GroupMember(
+                request.name(), request.address(), node.state().log().lastLogOrSnapshotIndex());
+        return changeMember(learner, MembershipChangeMode.ADD_LEARNER).thenApply(_ -> learner);
+    }
+
+    private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotion, int pollCount) {
+        if (node.getCommittedMembers().isVotingMember(member)) {
+            promotion.complete(Empty.INSTANCE);
+        } else if (!session.isLeader() || pollCount == MAX_PROMOTION_POLL_COUNT) {
+            promotion.completeExceptionally(new CinderException(
+                    ErrorCode.TIMEOUT,
+                    "Coordinator '%s' is a learner, and votes once it has caught up".formatted(member.name())));
+        } else {
+            scheduler.schedule(RaftTiming.HEARTBEAT_PERIOD, () -> pollPromotion(member, promotion, pollCount + 1));
+        }
+    }
+
+    private CompletableFuture<Empty> removeMember(GroupMember member) {
+        List<GroupMember> remaining = streamVotersExcept(member).toList();
+        if (remaining.stream().filter(this::isResponsive).count() <= remaining.size() / 2) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Cannot drop coordinator '%s': the remaining voters=%s have no responsive majority"
+                            .formatted(member.name(), remaining));
+        }
+        if (!member.equals(session.getLocalMember())) {
+            return changeMember(member, MembershipChangeMode.REMOVE_MEMBER);
+        }
+        // A member must never store its own removal: MicroRaft would still count its vote for itself.
+        return transferLeadership().thenApply(_ -> {
+            throw new CinderException(
+                    ErrorCode.NOT_LEADER, "Another leader must drop coordinator '%s'".formatted(member.name()));
+        });
+    }
+
+    private CompletableFuture<Empty> changeMember(GroupMember member, MembershipChangeMode mode) {
+        checkNoChangePending();
+        long expectedIndex = node.getCommittedMembers().getLogIndex();
+        return session.trackCall(node.changeMembership(member, mode, expectedIndex), ErrorCode.OUTCOME_UNKNOWN)
+                .thenApply(_ -> Empty.INSTANCE);
+    }
+
+    private void checkNoChangePending() {
+        if (node.getStatus() != RaftNodeStatus.ACTIVE) {
+            throw new CinderException(
+                    ErrorCode.OUTCOME_UNKNOWN, "An earlier change of the coordinators is not committed yet");
+        }
+    }
+
+    private CoordinatorStatus describeMember(GroupMember member) {
+        FollowerState follower = node.state().leaderState().getFollowerStateOrNull(member);
+        if (follower == null) {
+            return new CoordinatorStatus(
+                    member.name(),
+                    member.address(),
+                    Role.LEADER,
+                    true,
+                    node.state().log().lastLogOrSnapshotIndex());
+        }
+        return new CoordinatorStatus(
+                member.name(),
+                member.address(),
+                node.state().isVotingMember(member) ? Role.FOLLOWER : Role.LEARNER,
+                session.getTiming().isRecent(follower.responseTimestamp()),
+                follower.matchIndex());
+    }
+
+    private boolean isResponsive(GroupMember member) {
+        return describeMember(member).responsive();
+    }
+
+    private Stream<GroupMember> streamMembers() {
+        return node.state().members().stream().map(GroupMember.class::cast);
+    }
+
+    private Stream<GroupMember> streamVotersExcept(GroupMember excluded) {
+        return streamMembers().filter(member -> node.state().isVotingMember(member) && !member.equals(excluded));
+    }
+}

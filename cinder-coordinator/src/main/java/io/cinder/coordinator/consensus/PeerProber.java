@@ -1,0 +1,55 @@
+package io.cinder.coordinator.consensus;
+
+import io.cinder.protocol.transport.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/// Asks every coordinator that this process has heard of for its status. Confined to the event loop.
+final class PeerProber {
+    /// A paused or powerless peer delays a restart by this much.
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final MemberContext context;
+    private final Set<Address> addresses;
+
+    PeerProber(MemberContext context) {
+        this.context = context;
+        this.addresses =
+                new LinkedHashSet<>(context.settings().addressesByName().values());
+    }
+
+    void addPeer(Address address) {
+        addresses.add(address);
+    }
+
+    /// Returns the replies that arrive within the timeout.
+    CompletableFuture<List<MemberStatus>> probePeers(MemberStatus local) {
+        addMembers(local);
+        var probe =
+                new MemberStatus.Probe(local.cluster(), Map.of(local.address(), local.getIncarnation(local.address())));
+        List<MemberStatus> replies = new ArrayList<>();
+        CompletableFuture<?>[] calls = addresses.stream()
+                .filter(address -> !address.equals(local.address()))
+                .map(address ->
+                        context.rpc().call(address, probe, PROBE_TIMEOUT).thenAccept(replies::add))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls).handle((_, _) -> {
+            replies.forEach(this::addMembers);
+            return replies;
+        });
+    }
+
+    /// Returns the status of the process at `address`, and announces nothing to it.
+    CompletableFuture<MemberStatus> fetchStatus(Address address) {
+        return context.rpc().call(address, new MemberStatus.Probe(null, Map.of()), PROBE_TIMEOUT);
+    }
+
+    private void addMembers(MemberStatus status) {
+        status.memberLists().forEach(list -> list.listMembers().forEach(member -> addPeer(member.address())));
+    }
+}

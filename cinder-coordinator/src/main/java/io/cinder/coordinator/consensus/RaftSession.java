@@ -1,0 +1,276 @@
+package io.cinder.coordinator.consensus;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transport.Address;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.exception.NotLeaderException;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+
+/// One MicroRaft node of an admitted member. Confined to the event loop.
+final class RaftSession implements RaftExecutor.Listener {
+    /// MicroRaft keeps a tenth of its own snapshot interval for lagging followers, which is then one of ours.
+    private static final int SNAPSHOT_INTERVAL_FACTOR = 10;
+
+    /// Receives the events that end a session.
+    interface Listener {
+        void onDiskFailure(CinderException failure);
+
+        /// The storage now holds the leader's snapshot. A new node must start from it, because MicroRaft's own
+        /// installation takes time in proportion to the skipped log indexes.
+        void onSnapshotReceived();
+    }
+
+    private final MemberContext context;
+    private final MemberStorage storage;
+    private final GroupMember localMember;
+    private final Listener listener;
+    private final long storeGeneration;
+    private final RaftTiming timing;
+    private final RaftExecutor executor;
+    private final StateMachineAdapter stateMachine;
+    private final RaftNodeImpl node;
+    private final RaftReceiver receiver;
+    private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
+    private LogPosition minimumPosition;
+    private boolean snapshotRunning;
+
+    RaftSession(
+            MemberContext context,
+            MemberStorage storage,
+            RestartRule.Admission admission,
+            CheckpointDownloader downloader,
+            Listener listener) {
+        this.context = context;
+        this.storage = storage;
+        this.localMember = admission.member();
+        this.minimumPosition = admission.minimumPosition();
+        this.listener = listener;
+        this.storeGeneration = context.environment().random().nextLong();
+        this.timing = new RaftTiming(context.getScheduler());
+        this.executor = new RaftExecutor(context.getScheduler(), this);
+        this.stateMachine = new StateMachineAdapter(context, storage, executor, this::hasEstablishedLeadership);
+        this.node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP_ID)
+                .setRestoredState(RaftModels.toRestoredState(localMember, admission.initialMembers(), storage))
+                .setConfig(createRaftConfig(context.config()))
+                .setExecutor(executor)
+                .setTransport(new EnvelopeSender())
+                .setStateMachine(stateMachine)
+                .setStore(new RaftStoreAdapter(storage, executor))
+                .setRandom(RaftTiming.createJitterSource(context.environment().random()))
+                .setClock(timing)
+                .build();
+        this.receiver = new RaftReceiver(node, executor, storage, downloader, listener::onSnapshotReceived);
+        if (storage.findSnapshot().isEmpty()) {
+            node.state().installGroupMembers(RaftModels.toView(admission.initialMembers()));
+        }
+    }
+
+    void startNode() {
+        executor.execute(() -> storage.restoreState(context.store(), context.stateMachine()));
+        executor.addCallback(node.start(), _ -> runPeriodicTasks(), executor::reportFailure);
+    }
+
+    void stopNode() {
+        executor.stopTasks();
+        stateMachine.updateLeadership();
+        List.copyOf(pendingCalls).forEach(Cancellable::cancel);
+        pendingCalls.clear();
+    }
+
+    CompletableFuture<Object> appendEntry(byte[] entry) {
+        return trackCall(node.replicate(new RaftEntry.Application(entry)), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    /// MicroRaft shares one round of heartbeats among all calls that arrive during the previous round.
+    CompletableFuture<Object> confirmLeadership() {
+        return trackCall(
+                node.query(Empty.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+                ErrorCode.NOT_LEADER);
+    }
+
+    /// Returns the result of `call`, which fails with `interruptionCode` if the leadership or the session ends first.
+    <T> CompletableFuture<T> trackCall(CompletableFuture<Ordered<T>> call, ErrorCode interruptionCode) {
+        var result = new CompletableFuture<T>();
+        Cancellable pendingCall = () -> result.completeExceptionally(createFailure(interruptionCode));
+        pendingCalls.add(pendingCall);
+        executor.addCallback(
+                call,
+                ordered -> {
+                    pendingCalls.remove(pendingCall);
+                    result.complete(ordered.getResult());
+                },
+                failure -> {
+                    pendingCalls.remove(pendingCall);
+                    result.completeExceptionally(createFailure(classifyFailure(failure, interruptionCode)));
+                });
+        return result;
+    }
+
+    void receiveEnvelope(RaftEnvelope envelope) {
+        if (isAllowed(envelope.payload())) {
+            executor.execute(() -> receiver.receiveEnvelope(envelope));
+        }
+    }
+
+    void forgetMember(Address address) {
+        executor.execute(() -> receiver.forgetMember(address));
+    }
+
+    /// Every admission gives a safe minimum. A later one is lower if the log that set the first has been lost.
+    void lowerMinimumPosition(LogPosition position) {
+        if (position.isBefore(minimumPosition)) {
+            minimumPosition = position;
+        }
+    }
+
+    boolean isLeader() {
+        return stateMachine.isLeader();
+    }
+
+    Optional<GroupMember> findLeader() {
+        return Optional.ofNullable((GroupMember) node.getLeaderEndpoint());
+    }
+
+    GroupMember getLocalMember() {
+        return localMember;
+    }
+
+    RaftNodeImpl getNode() {
+        return node;
+    }
+
+    RaftTiming getTiming() {
+        return timing;
+    }
+
+    /// Returns a random number that identifies the store's files since this session restored it.
+    long getStoreGeneration() {
+        return storeGeneration;
+    }
+
+    @Override
+    public boolean isElectionAllowed() {
+        return !storage.getLastPosition().isBefore(minimumPosition);
+    }
+
+    @Override
+    public void onTaskFinished() {
+        stateMachine.updateLeadership();
+    }
+
+    @Override
+    public void onDiskFailure(CinderException failure) {
+        listener.onDiskFailure(failure);
+    }
+
+    private boolean isAllowed(RaftEnvelope.Payload payload) {
+        return !(payload instanceof RaftEnvelope.RequestVote request
+                && request.last().isBefore(minimumPosition));
+    }
+
+    private boolean hasEstablishedLeadership() {
+        RaftState state = node.state();
+        if (executor.isStopped() || state.role() != RaftRole.LEADER) {
+            return false;
+        }
+        RaftLog log = state.log();
+        BaseLogEntry lastApplied =
+                state.lastApplied() == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(state.lastApplied());
+        return lastApplied.getTerm() == state.term();
+    }
+
+    private void runPeriodicTasks() {
+        timing.advanceTime();
+        if (!snapshotRunning && isSnapshotDue()) {
+            snapshotRunning = true;
+            // The checkpoint blocks the event loop, but then has to write only what changed during the flush.
+            executor.addCallback(
+                    context.runInBackground(Executors.callable(context.store()::flushChanges))
+                            .thenCompose(_ -> node.takeSnapshot()),
+                    _ -> snapshotRunning = false,
+                    executor::reportFailure);
+        }
+        executor.schedule(RaftTiming.HEARTBEAT_PERIOD, this::runPeriodicTasks);
+    }
+
+    private boolean isSnapshotDue() {
+        RaftState state = node.state();
+        long snapshotIndex = state.log().snapshotIndex();
+        long appliedCount = state.lastApplied() - snapshotIndex;
+        // A snapshot records that a member change is committed, so that restarts no longer need the previous members.
+        boolean membersChanged = state.committedGroupMembers().getLogIndex() > Math.max(1, snapshotIndex);
+        return membersChanged
+                || appliedCount >= context.config().snapshotEntryCount()
+                || (appliedCount > 0
+                        && storage.getLogSizeBytes() >= context.config().snapshotLogBytes());
+    }
+
+    private ErrorCode classifyFailure(CinderException failure, ErrorCode interruptionCode) {
+        if (failure.getCause() instanceof CannotReplicateException) {
+            return node.state().leadershipTransferState() == null ? ErrorCode.OVERLOADED : ErrorCode.NOT_LEADER;
+        }
+        return failure.getCause() instanceof NotLeaderException ? ErrorCode.NOT_LEADER : interruptionCode;
+    }
+
+    private CinderException createFailure(ErrorCode code) {
+        String cause = code == ErrorCode.OVERLOADED ? "has too many unconfirmed requests" : "is no longer the leader";
+        return new CinderException(code, "Coordinator '%s' %s".formatted(localMember.name(), cause));
+    }
+
+    private static RaftConfig createRaftConfig(ConsensusConfig config) {
+        return RaftTiming.createConfigBuilder()
+                .setCommitCountToTakeSnapshot(SNAPSHOT_INTERVAL_FACTOR * config.snapshotEntryCount())
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .build();
+    }
+
+    private final class EnvelopeSender implements Transport {
+        @Override
+        public void send(RaftEndpoint endpoint, RaftMessage message) {
+            RaftEnvelope.Payload payload = RaftModels.toPayload(
+                    message, storage.getLastPosition().index(), context.config().transferChunkBytes());
+            if (executor.isStopped() || !isAllowed(payload)) {
+                return;
+            }
+            if (payload instanceof RaftEnvelope.AppendSuccess) {
+                // A former leader can acknowledge entries that it appended itself and has not synced yet.
+                executor.runGuarded(storage::syncChanges);
+            }
+            var target = (GroupMember) endpoint;
+            var envelope = new RaftEnvelope(
+                    storage.getCluster(),
+                    localMember,
+                    target.joinIndex(),
+                    storage.getIncarnations(),
+                    message.getTerm(),
+                    payload);
+            context.rpc().send(target.address(), envelope);
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+    }
+}

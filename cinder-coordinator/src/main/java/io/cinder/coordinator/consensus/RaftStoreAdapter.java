@@ -1,0 +1,67 @@
+package io.cinder.coordinator.consensus;
+
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.List;
+
+/// Presents a [MemberStorage] to MicroRaft. Confined to the event loop, which its syncs block.
+final class RaftStoreAdapter implements RaftStore {
+    private final MemberStorage storage;
+    private final RaftExecutor executor;
+
+    RaftStoreAdapter(MemberStorage storage, RaftExecutor executor) {
+        this.storage = storage;
+        this.executor = executor;
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) {
+        storage.setTerm(state.getTerm());
+        flush();
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> entries) {
+        executor.runGuarded(() -> entries.forEach(entry -> storage.appendEntry(RaftModels.toEntry(entry))));
+    }
+
+    @Override
+    public void truncateLogEntriesFrom(long logIndex) {
+        executor.runGuarded(() -> storage.truncateFrom(logIndex));
+    }
+
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {
+        LogSnapshot snapshot = RaftModels.toSnapshot(chunk.getTerm(), chunk.getIndex(), chunk.getGroupMembersView());
+        executor.runGuarded(() -> storage.saveSnapshot(snapshot));
+    }
+
+    @Override
+    public void flush() {
+        executor.runGuarded(storage::syncChanges);
+    }
+
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {
+        // Each start derives the local member and its role from the member lists.
+    }
+
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
+        // They were stored when the log was opened.
+    }
+
+    @Override
+    public void truncateLogEntriesUntil(long logIndex) {
+        // Saving the snapshot deleted them.
+    }
+
+    @Override
+    public void deleteSnapshotChunks(long logIndex, int chunkCount) {
+        // A snapshot has one chunk, so none is ever incomplete.
+    }
+}

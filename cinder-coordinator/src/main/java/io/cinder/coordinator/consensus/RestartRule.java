@@ -1,0 +1,190 @@
+package io.cinder.coordinator.consensus;
+
+import io.cinder.coordinator.consensus.MemberStatus.DiskState;
+import io.cinder.protocol.membership.ClusterIdentity;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Decides whether a starting member may take part in Raft. Its disk may be old or empty, and it cannot tell.
+///
+/// Every quorum that included the member also included some of its peers. So the member announces a new incarnation
+/// to enough peers to meet each such quorum in a peer other than itself. For any vote or acknowledgement that the
+/// member has forgotten, one of those peers either
+///
+/// - gave its own before it replied, so the reply has that term and log position, which the member adopts; or
+/// - gives its own afterwards, with the new incarnation attached, so the candidate or leader discards the
+///   forgotten one before it counts a quorum.
+final class RestartRule {
+    sealed interface Decision {}
+
+    /// @param term the member counts this term as voted
+    /// @param minimumPosition it takes part in no election of a candidate, itself included, whose log ends earlier
+    record Admission(
+            GroupMember member,
+            @Nullable ClusterIdentity cluster,
+            MemberList initialMembers,
+            int term,
+            LogPosition minimumPosition)
+            implements Decision {}
+
+    record Postponement(String reason) implements Decision {}
+
+    /// The disk belongs to another cluster or epoch.
+    record Rejection(String reason) implements Decision {}
+
+    private static final Comparator<MemberStatus> RECENCY = Comparator.comparing(MemberStatus::lastPosition)
+            .thenComparing(status -> status.diskState() != DiskState.EMPTY)
+            .thenComparingInt(status -> -status.memberLists().size());
+
+    private final GroupSettings settings;
+    private final MemberStatus local;
+    private final List<MemberStatus> replies;
+    private final @Nullable ClusterIdentity cluster;
+    // The local status, and the replies that count.
+    private final List<MemberStatus> statuses;
+
+    /// @param local has merged the incarnations of `replies`
+    RestartRule(GroupSettings settings, MemberStatus local, List<MemberStatus> replies) {
+        this.settings = settings;
+        this.local = local;
+        this.replies = replies;
+        this.cluster = local.cluster() != null
+                ? local.cluster()
+                : findPeerCluster(replies).orElse(null);
+        this.statuses = Stream.concat(Stream.of(local), replies.stream().filter(this::isCurrentReply))
+                .toList();
+    }
+
+    Decision decideAdmission() {
+        Optional<ClusterIdentity> conflict = findPeerCluster(replies).filter(this::supersedesLocalCluster);
+        if (conflict.isPresent()) {
+            return new Rejection(("The data directory of coordinator '%s' belongs to %s, but its peers have %s. "
+                            + "Use the right directory, or an empty one to join them")
+                    .formatted(local.name(), local.cluster(), conflict.get()));
+        }
+        MemberStatus newest = Collections.max(statuses, RECENCY);
+        Optional<GroupMember> member = newest.memberLists().reversed().stream()
+                .flatMap(list -> list.listMembers().stream())
+                .filter(settings::isLocalMember)
+                .findFirst();
+        if (member.isEmpty()) {
+            return new Postponement("%s=%s is not among members=%s; add it with ALTER SYSTEM ADD COORDINATOR"
+                    .formatted(
+                            local.name(),
+                            local.address(),
+                            newest.memberLists().getLast().listMembers()));
+        }
+        for (MemberList list : newest.memberLists()) {
+            if (!hasEnoughReplies(list) && !isNewGroup(list)) {
+                return new Postponement(describeShortage(list));
+            }
+        }
+        int term = statuses.stream().mapToInt(MemberStatus::term).max().orElseThrow();
+        return new Admission(member.get(), cluster, newest.initialMembers(), term, newest.lastPosition());
+    }
+
+    /// A reply counts if its sender has recorded this incarnation, and has not restarted since.
+    private boolean isCurrentReply(MemberStatus reply) {
+        return MemberStatus.isSameCluster(cluster, reply.cluster())
+                && reply.getIncarnation(local.address()) == local.getIncarnation(local.address())
+                && reply.getIncarnation(reply.address()) == local.getIncarnation(reply.address());
+    }
+
+    private boolean hasEnoughReplies(MemberList list) {
+        List<GroupMember> peers = listVotingPeers(list);
+        if (peers.isEmpty()) {
+            // Only the settings can show that the group has grown since this disk was written.
+            return local.diskState() == DiskState.INTACT
+                    && settings.listMembers(0).stream().allMatch(this::hasReplied);
+        }
+        return peers.stream().filter(this::isIntact).count() >= getRequiredReplyCount(list);
+    }
+
+    /// A member that lost its disk finds a peer with entries, or one that does not reply, so it never creates a group.
+    private boolean isNewGroup(MemberList list) {
+        return list.equals(settings.createInitialMembers())
+                && list.voters().stream().allMatch(this::hasReplied)
+                && cluster == null
+                && statuses.stream()
+                        .allMatch(status -> status.diskState() != DiskState.DAMAGED
+                                && status.lastPosition().equals(LogPosition.ZERO)
+                                && status.initialMembers().equals(list));
+    }
+
+    private int getRequiredReplyCount(MemberList list) {
+        int voterCount = list.voters().size();
+        // With an even number of voters, MicroRaft commits an entry on half of them.
+        int smallestQuorum = Math.ceilDiv(voterCount, 2);
+        return Math.min(voterCount - smallestQuorum + 1, listVotingPeers(list).size());
+    }
+
+    private List<GroupMember> listVotingPeers(MemberList list) {
+        return list.voters().stream()
+                .filter(voter -> !settings.isLocalMember(voter))
+                .toList();
+    }
+
+    private Optional<DiskState> findDiskState(GroupMember member) {
+        return statuses.stream()
+                .filter(status -> status.isFrom(member))
+                .map(MemberStatus::diskState)
+                .findFirst();
+    }
+
+    private boolean hasReplied(GroupMember member) {
+        return findDiskState(member).isPresent();
+    }
+
+    private boolean isIntact(GroupMember member) {
+        return findDiskState(member).equals(Optional.of(DiskState.INTACT));
+    }
+
+    private String describeShortage(MemberList list) {
+        boolean soleVoter = listVotingPeers(list).isEmpty();
+        String states = (soleVoter ? settings.listMembers(0) : list.voters())
+                .stream()
+                        .map(member -> member + " "
+                                + findDiskState(member).map(DiskState::name).orElse("UNREACHABLE"))
+                        .collect(Collectors.joining(", "));
+        String requirement = soleVoter
+                ? "an intact data directory and a reply from every configured coordinator"
+                : getRequiredReplyCount(list) + " peers with intact data directories";
+        return ("Joining needs %s, and creating a cluster needs all coordinators with equal settings; found: %s. "
+                        + "If their data is lost permanently, see 'cinder coordinator recover --help'")
+                .formatted(requirement, states);
+    }
+
+    private boolean supersedesLocalCluster(ClusterIdentity peerCluster) {
+        ClusterIdentity localCluster = local.cluster();
+        if (localCluster == null) {
+            return false;
+        }
+        // A minority with another cluster ID has the wrong disks itself.
+        return peerCluster.clusterId().equals(localCluster.clusterId())
+                ? peerCluster.epoch() > localCluster.epoch()
+                : countReplies(replies, peerCluster)
+                        > settings.addressesByName().size() / 2;
+    }
+
+    /// Returns the newest epoch of the cluster to which most peers belong.
+    private static Optional<ClusterIdentity> findPeerCluster(List<MemberStatus> replies) {
+        return streamClusters(replies)
+                .max(Comparator.<ClusterIdentity>comparingLong(identity -> countReplies(replies, identity))
+                        .thenComparingInt(ClusterIdentity::epoch));
+    }
+
+    private static long countReplies(List<MemberStatus> replies, ClusterIdentity identity) {
+        return streamClusters(replies)
+                .filter(other -> other.clusterId().equals(identity.clusterId()))
+                .count();
+    }
+
+    private static Stream<ClusterIdentity> streamClusters(List<MemberStatus> replies) {
+        return replies.stream().flatMap(reply -> Optional.ofNullable(reply.cluster()).stream());
+    }
+}

@@ -1,0 +1,24 @@
+package io.cinder.coordinator.store;
+
+import org.jspecify.annotations.Nullable;
+
+/// A store whose only durable form is a checkpoint: a directory of files on the process's disk.
+///
+/// It reads as empty until the first [#restoreCheckpoint]. A failure of any method is a `CinderException` with
+/// `CORRUPT_DATA` or `DISK_FAILURE`.
+public interface CheckpointStore extends KeyValueStore {
+    /// Writes buffered changes to files, so that [#createCheckpoint] is fast. Runs on a worker.
+    void flushChanges();
+
+    /// Durably stores the current contents in `directory`, which does not exist yet.
+    void createCheckpoint(String directory);
+
+    /// Checks that the checkpoint in `directory` is complete and matches its checksums. Runs on a worker.
+    void verifyCheckpoint(String directory);
+
+    /// Replaces the contents with the checkpoint in `directory`, or with nothing if that is null.
+    void restoreCheckpoint(@Nullable String directory);
+
+    /// Returns whether `fileName` has the same contents in all checkpoints since the last restore.
+    boolean isImmutableFile(String fileName);
+}

@@ -1,0 +1,77 @@
+package io.cinder.coordinator.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+
+/// The settings of a [RocksDbStore], and their native memory.
+final class RocksDbOptions implements AutoCloseable {
+    /// Holds the filters and indexes of 100 million labels, which take 145 MB.
+    private static final long BLOCK_CACHE_BYTES = 256L << 20;
+    /// Gives 1% false positives.
+    private static final int FILTER_BITS_PER_KEY = 10;
+    /// At 64 MB a file, enough to keep a store of 60 GB open.
+    private static final int MAX_OPEN_FILES = 1000;
+
+    private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
+    private final Filter labelFilter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final DBOptions databaseOptions = new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAvoidFlushDuringShutdown(true)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setStatsDumpPeriodSec(0);
+    private final List<ColumnFamilyDescriptor> columnFamilies = Arrays.stream(KeyValueStore.Keyspace.values())
+            .map(this::describeColumnFamily)
+            .toList();
+
+    DBOptions getDatabaseOptions() {
+        return databaseOptions;
+    }
+
+    /// Returns one column family per keyspace, in ordinal order.
+    List<ColumnFamilyDescriptor> getColumnFamilies() {
+        return columnFamilies;
+    }
+
+    @Override
+    public void close() {
+        columnFamilies.forEach(family -> family.getOptions().close());
+        databaseOptions.close();
+        labelFilter.close();
+        blockCache.close();
+    }
+
+    private ColumnFamilyDescriptor describeColumnFamily(KeyValueStore.Keyspace keyspace) {
+        var table = new BlockBasedTableConfig()
+                .setBlockCache(blockCache)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        if (keyspace == KeyValueStore.Keyspace.LABELS) {
+            table.setFilterPolicy(labelFilter).setPartitionFilters(true);
+        }
+        return new ColumnFamilyDescriptor(
+                keyspace == KeyValueStore.Keyspace.STATE
+                        ? RocksDB.DEFAULT_COLUMN_FAMILY
+                        : keyspace.name().getBytes(UTF_8),
+                new ColumnFamilyOptions()
+                        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setTableFormatConfig(table));
+    }
+}

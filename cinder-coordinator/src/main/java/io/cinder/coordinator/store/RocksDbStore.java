@@ -1,0 +1,196 @@
+package io.cinder.coordinator.store;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/// A store in RocksDB, with one column family per keyspace and no write-ahead log.
+///
+/// The directory `store` is a working copy, which each restore rebuilds from hard links to a checkpoint. The event
+/// loop owns the database; the monitor only keeps it from closing under a worker.
+public final class RocksDbStore implements CheckpointStore, AutoCloseable {
+    private static final String WORKING_DIRECTORY = "store";
+
+    private final Path dataDirectory;
+    private final RocksDbOptions options;
+    private final WriteOptions writeOptions;
+    private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+    private @Nullable RocksDB database;
+    private boolean closed;
+
+    /// @param dataDirectory the root of the process's disk
+    public RocksDbStore(Path dataDirectory) {
+        RocksDB.loadLibrary();
+        this.dataDirectory = dataDirectory;
+        this.options = new RocksDbOptions();
+        this.writeOptions = new WriteOptions().setDisableWAL(true);
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Keyspace keyspace, byte[] key) {
+        try {
+            return database == null ? null : database.get(getColumnFamily(keyspace), key);
+        } catch (RocksDBException failure) {
+            throw translateFailure("read", WORKING_DIRECTORY, failure);
+        }
+    }
+
+    @Override
+    public void scanRange(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor) {
+        if (database == null) {
+            return;
+        }
+        try (var upperBound = new Slice(toKey);
+                ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+                RocksIterator iterator = database.newIterator(getColumnFamily(keyspace), readOptions)) {
+            iterator.seek(fromKey);
+            while (iterator.isValid() && visitor.visitEntry(iterator.key(), iterator.value())) {
+                iterator.next();
+            }
+            iterator.status();
+        } catch (RocksDBException failure) {
+            throw translateFailure("scan", WORKING_DIRECTORY, failure);
+        }
+    }
+
+    @Override
+    public void writeBatch(List<Mutation> mutations) {
+        try (var batch = new WriteBatch()) {
+            for (Mutation mutation : mutations) {
+                if (mutation.value() == null) {
+                    batch.delete(getColumnFamily(mutation.keyspace()), mutation.key());
+                } else {
+                    batch.put(getColumnFamily(mutation.keyspace()), mutation.key(), mutation.value());
+                }
+            }
+            requireNonNull(database).write(writeOptions, batch);
+        } catch (RocksDBException failure) {
+            throw translateFailure("write", WORKING_DIRECTORY, failure);
+        }
+    }
+
+    @Override
+    public synchronized void flushChanges() {
+        if (database == null) {
+            return;
+        }
+        try (var flushOptions = new FlushOptions()) {
+            database.flush(flushOptions, columnFamilies);
+        } catch (RocksDBException failure) {
+            throw translateFailure("flush", WORKING_DIRECTORY, failure);
+        }
+    }
+
+    @Override
+    public void createCheckpoint(String directory) {
+        try (Checkpoint checkpoint = Checkpoint.create(requireNonNull(database))) {
+            checkpoint.createCheckpoint(resolvePath(directory));
+        } catch (RocksDBException failure) {
+            throw translateFailure("create", directory, failure);
+        }
+    }
+
+    @Override
+    public synchronized void verifyCheckpoint(String directory) {
+        checkState(!closed, "The store is closed");
+        try (RocksDB checkpoint = RocksDB.openReadOnly(
+                options.getDatabaseOptions(), resolvePath(directory), options.getColumnFamilies(), new ArrayList<>())) {
+            checkpoint.verifyChecksum();
+        } catch (RocksDBException failure) {
+            throw translateFailure("verify", directory, failure);
+        }
+    }
+
+    @Override
+    public synchronized void restoreCheckpoint(@Nullable String directory) {
+        closeDatabase();
+        try {
+            Path workingDirectory = Files.createDirectories(dataDirectory.resolve(WORKING_DIRECTORY));
+            MoreFiles.deleteDirectoryContents(workingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            if (directory != null) {
+                cloneFiles(dataDirectory.resolve(directory), workingDirectory);
+            }
+            database = RocksDB.open(
+                    options.getDatabaseOptions(),
+                    workingDirectory.toString(),
+                    options.getColumnFamilies(),
+                    columnFamilies);
+        } catch (IOException | RocksDBException failure) {
+            throw translateFailure("restore", WORKING_DIRECTORY, failure);
+        }
+    }
+
+    @Override
+    public boolean isImmutableFile(String fileName) {
+        return fileName.endsWith(".sst");
+    }
+
+    /// Releases native memory, after the event loop has stopped.
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeDatabase();
+        writeOptions.close();
+        options.close();
+    }
+
+    private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+        for (Path source : MoreFiles.listFiles(sourceDirectory)) {
+            Path target = targetDirectory.resolve(source.getFileName());
+            if (isImmutableFile(source.toString())) {
+                Files.createLink(target, source);
+            } else {
+                Files.copy(source, target);
+            }
+        }
+    }
+
+    private void closeDatabase() {
+        if (database != null) {
+            // This closes the column family handles too.
+            database.close();
+            database = null;
+        }
+        columnFamilies.clear();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The list is built from Keyspace.values().
+    private ColumnFamilyHandle getColumnFamily(Keyspace keyspace) {
+        return columnFamilies.get(keyspace.ordinal());
+    }
+
+    private String resolvePath(String directory) {
+        return dataDirectory.resolve(directory).toString();
+    }
+
+    private CinderException translateFailure(String action, String directory, Exception failure) {
+        boolean corrupt = failure instanceof RocksDBException rocksFailure
+                && rocksFailure.getStatus() != null
+                && rocksFailure.getStatus().getCode() == Status.Code.Corruption;
+        return new CinderException(
+                corrupt ? ErrorCode.CORRUPT_DATA : ErrorCode.DISK_FAILURE,
+                "Cannot %s the store in directory=%s: %s".formatted(action, resolvePath(directory), failure),
+                failure);
+    }
+}

@@ -1,0 +1,53 @@
+package io.cinder.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// For a longer run, pass `-Dcinder.seedCount=2000`; to repeat one seed, add `-Dcinder.firstSeed`.
+class ConsensusSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("cinder.firstSeed", 0);
+    private static final long SEED_COUNT = Long.getLong("cinder.seedCount", 25);
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void staysSafeDuringFaultsAndProgressesAfterThem(int memberCount) {
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .mapToObj(seed -> findFailure(new FaultScenario(seed, memberCount, UnaryOperator.identity())))
+                .flatMap(Optional::stream)
+                .toList();
+        assertThat(failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void violatesSafetyWithoutRestartRule(int memberCount) {
+        Optional<String> violation = LongStream.range(0, 2000)
+                .mapToObj(seed -> findFailure(new FaultScenario(seed, memberCount, RestartRuleBypass::new)))
+                .flatMap(Optional::stream)
+                .filter(message -> message.contains("Safety violation"))
+                .findFirst();
+        assertThat(violation).isPresent();
+    }
+
+    @Test
+    void replaysIdenticallyFromSameSeed() {
+        assertThat(new FaultScenario(1, 5, UnaryOperator.identity()).runScenario())
+                .isEqualTo(new FaultScenario(1, 5, UnaryOperator.identity()).runScenario());
+    }
+
+    private static Optional<String> findFailure(FaultScenario scenario) {
+        try {
+            scenario.runScenario();
+            return Optional.empty();
+        } catch (AssertionError failure) {
+            return Optional.of(failure.getMessage());
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package io.cinder.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.coordinator.consensus.SimulatedGroup.Member;
+import io.cinder.protocol.membership.AddCoordinator;
+import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.ListCoordinators;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.testkit.SimulatedDisk;
+import io.cinder.testkit.SimulatedNetwork;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/// One seeded run: appends and reads under random faults, and then progress once the faults have stopped.
+///
+/// One disk at a time is old, empty or corrupt; the next may fail once that member has caught up.
+final class FaultScenario {
+    private static final int FAULT_COUNT = 150;
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final SimulatedNetwork network;
+    private final SimulatedGroup group;
+    private final Map<String, List<SimulatedDisk.Snapshot>> oldDisks = new HashMap<>();
+    private final List<Consumer<Member>> faults = new ArrayList<>();
+    private BooleanSupplier diskRepaired = () -> true;
+
+    FaultScenario(long seed, int memberCount, UnaryOperator<Rpc> rpcDecorator) {
+        simulation = new Simulation(seed);
+        random = simulation.getRandom();
+        network = simulation.getNetwork();
+        group = new SimulatedGroup(simulation, memberCount, rpcDecorator);
+        addFault(4, Member::restart);
+        addFault(2, member -> member.process.kill());
+        addFault(2, member -> member.process.failPowerAfterDiskOperations(random.nextInt(30)));
+        addFault(1, _ -> failAllPower());
+        addFault(2, member -> member.process.pause());
+        addFault(4, member -> network.isolate(member.getAddress()));
+        addFault(
+                4,
+                member -> network.partition(
+                        List.of(member.getAddress(), pickMember().getAddress())));
+        addFault(
+                6, member -> network.blockLink(member.getAddress(), pickMember().getAddress()));
+        addFault(2, _ -> degradeNetwork());
+        addFault(1, member -> member.process.getDisk().setErrorProbability(0.02));
+        addFault(
+                1,
+                member -> member.process
+                        .getDisk()
+                        .setCapacityBytes(member.process.getDisk().getUsedBytes()));
+        addFault(12, this::damageDisk);
+        if (random.nextInt(3) == 0) {
+            group.addProcesses(2);
+            addFault(16, this::changeMembership);
+        }
+    }
+
+    /// Returns the trace hash.
+    long runScenario() {
+        for (int index = 0; index < FAULT_COUNT; index++) {
+            Member member = random.nextInt(3) == 0
+                    ? group.streamLeaders().findFirst().orElseGet(this::pickMember)
+                    : pickMember();
+            oldDisks.computeIfAbsent(member.getName(), _ -> new ArrayList<>())
+                    .add(member.process.getDisk().takeSnapshot());
+            switch (random.nextInt(6)) {
+                case 0 -> network.clearFaults();
+                case 1, 2 -> group.getMembers().forEach(FaultScenario::repairMember);
+                default -> faults.get(random.nextInt(faults.size())).accept(member);
+            }
+            runClients(random.nextInt(1 << random.nextInt(7)));
+        }
+        checkProgress();
+        return simulation.getTraceHash();
+    }
+
+    /// Each seed has its own mix of faults.
+    private void addFault(int maxWeight, Consumer<Member> fault) {
+        faults.addAll(Collections.nCopies(random.nextInt(maxWeight / 4, maxWeight + 1), fault));
+    }
+
+    private void runClients(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            simulation.runFor(Duration.ofMillis(random.nextInt(80)));
+            group.streamLeaders().forEach(leader -> {
+                leader.appendEntry(() -> {});
+                leader.checkRead();
+            });
+        }
+        // The next fault finds messages in flight.
+        simulation.runFor(Duration.ofNanos(random.nextInt(1_000_000)));
+    }
+
+    private void failAllPower() {
+        for (Member member : group.getMembers()) {
+            member.process.failPower();
+            member.restart();
+        }
+    }
+
+    private void degradeNetwork() {
+        network.setLossProbability(random.nextDouble(0.2));
+        network.setDuplicationProbability(random.nextDouble(0.2));
+        network.setDelay(Duration.ZERO, Duration.ofMillis(1L << random.nextInt(10)));
+    }
+
+    private void damageDisk(Member member) {
+        if (!diskRepaired.getAsBoolean()) {
+            return;
+        }
+        SimulatedDisk disk = member.process.getDisk();
+        List<SimulatedDisk.Snapshot> snapshots = oldDisks.get(member.getName());
+        switch (random.nextInt(4)) {
+            case 0 -> disk.wipe();
+            case 1 -> disk.flipRandomBit(_ -> true);
+            default -> disk.restoreSnapshot(snapshots.get(random.nextInt(snapshots.size())));
+        }
+        member.restart();
+        long commitIndex = group.getCommitIndex();
+        diskRepaired = () -> member.getAppliedIndex() > commitIndex
+                && member.log.findUnavailableReason().isEmpty();
+    }
+
+    private void changeMembership(Member member) {
+        group.streamLeaders()
+                .forEach(leader -> leader.addCallback(leader.sendRequest(new ListCoordinators()), list -> {
+                    long voterCount = list.coordinators().stream()
+                            .filter(status -> status.role() != ListCoordinators.Role.LEARNER)
+                            .count();
+                    Request<Empty> change = voterCount > 3 && isListed(list, member)
+                            ? new DropCoordinator(member.getName())
+                            : new AddCoordinator(member.getName(), member.getAddress());
+                    leader.addCallback(leader.sendRequest(change), _ -> {});
+                }));
+    }
+
+    private void checkProgress() {
+        network.clearFaults();
+        // An armed power failure strikes within the first round.
+        for (int round = 0; round < 2; round++) {
+            group.getMembers().forEach(FaultScenario::repairMember);
+            runClients(150);
+        }
+        group.commitEntries(3);
+        ListCoordinators.Response list = group.callLeader(new ListCoordinators());
+        for (Member member : group.getMembers()) {
+            assertThat(member.log.getTermination()).as("%s", group).isNotDone();
+            if (isListed(list, member)) {
+                group.waitUntilCaughtUp(member);
+            }
+        }
+    }
+
+    private Member pickMember() {
+        return group.getMembers().get(random.nextInt(group.getMembers().size()));
+    }
+
+    private static boolean isListed(ListCoordinators.Response list, Member member) {
+        return list.coordinators().stream().anyMatch(status -> status.name().equals(member.getName()));
+    }
+
+    private static void repairMember(Member member) {
+        member.process.getDisk().setErrorProbability(0);
+        member.process.getDisk().setCapacityBytes(Integer.MAX_VALUE);
+        member.process.resume();
+        if (!member.process.isRunning()) {
+            member.restart();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.cinder.coordinator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.cinder.coordinator.store.KeyValueStore.Keyspace;
+import io.cinder.coordinator.store.KeyValueStore.Mutation;
+import io.cinder.core.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksDbStoreTest {
+    private static final byte[] VALUE = {42};
+
+    @TempDir
+    Path directory;
+
+    private RocksDbStore store;
+
+    @BeforeEach
+    void openStore() {
+        store = new RocksDbStore(directory);
+        store.restoreCheckpoint(null);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void scansOneKeyspaceInUnsignedOrderWithinBounds() {
+        putKeys(Keyspace.HISTORY, 200, 1, 5, 7, 250);
+        putKeys(Keyspace.STATE, 6);
+        store.writeBatch(List.of(new Mutation(Keyspace.HISTORY, new byte[] {7}, null)));
+        assertThat(scanKeys(Keyspace.HISTORY, 5, 250)).containsExactly(5, 200);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Keyspace.class)
+    void restoresCheckpointRepeatedlyWithoutLaterWrites(Keyspace keyspace) {
+        putKeys(keyspace, 1);
+        store.flushChanges();
+        putKeys(keyspace, 2);
+        store.createCheckpoint("checkpoint");
+        for (int round = 0; round < 2; round++) {
+            putKeys(keyspace, 3);
+            store.flushChanges();
+            store.verifyCheckpoint("checkpoint");
+            store.restoreCheckpoint("checkpoint");
+            assertThat(scanKeys(keyspace, 0, 255)).containsExactly(1, 2);
+            assertThat(store.getValue(keyspace, new byte[] {2})).isEqualTo(VALUE);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST"})
+    void reportsCorruptionWhenCheckpointFileChanged(String namePart) throws IOException {
+        putKeys(Keyspace.LABELS, 1);
+        store.createCheckpoint("checkpoint");
+        Path file = MoreFiles.listFiles(directory.resolve("checkpoint")).stream()
+                .filter(path -> path.toString().contains(namePart))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
+    }
+
+    private void putKeys(Keyspace keyspace, int... keys) {
+        store.writeBatch(IntStream.of(keys)
+                .mapToObj(key -> new Mutation(keyspace, new byte[] {(byte) key}, VALUE))
+                .toList());
+    }
+
+    private List<Integer> scanKeys(Keyspace keyspace, int fromKey, int toKey) {
+        List<Integer> keys = new ArrayList<>();
+        store.scanRange(
+                keyspace,
+                new byte[] {(byte) fromKey},
+                new byte[] {(byte) toKey},
+                (key, _) -> keys.add(Byte.toUnsignedInt(key[0])));
+        return keys;
+    }
+}
