@@ -26,6 +26,7 @@ final class PrepareDestination {
     final BitSet acknowledgedIndexes = new BitSet();
     int runningCallCount;
     boolean wasCalled;
+    long lastCallNanos;
 
     private List<Prepare.PendingSegment> segments = new ArrayList<>();
     private List<Prepare.Confirmation> confirmations = new ArrayList<>();

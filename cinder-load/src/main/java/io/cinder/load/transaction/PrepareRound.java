@@ -121,7 +121,9 @@ final class PrepareRound {
         }
         resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
         for (PrepareDestination destination : destinations.values()) {
-            if (!getAwaitedIndexes(destination).isEmpty()) {
+            boolean isQueued = destination.runningCallCount > 0
+                    && context.backlogDetector().isQueued(destination.nodeId, destination.lastCallNanos);
+            if (!isQueued && !getAwaitedIndexes(destination).isEmpty()) {
                 sendRequest(destination);
             }
         }
@@ -142,10 +144,15 @@ final class PrepareRound {
     private void sendRequest(PrepareDestination destination) {
         destination.runningCallCount++;
         destination.wasCalled = true;
+        long callNanos = scheduler.getNanoTime();
+        destination.lastCallNanos = callNanos;
         Futures.addCallback(
                 callNode(destination.nodeId, destination.createRequest(transactionId)),
                 scheduler,
-                response -> handleResponse(destination, response),
+                response -> {
+                    context.backlogDetector().recordResponse(destination.nodeId, callNanos);
+                    handleResponse(destination, response);
+                },
                 failure -> handleFailure(destination, failure.getMessage()));
     }
 

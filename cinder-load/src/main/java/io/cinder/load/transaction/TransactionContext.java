@@ -22,6 +22,7 @@ record TransactionContext(
         NodeContext node,
         TransactionConfig config,
         SurplusBudget surplusBudget,
+        BacklogDetector backlogDetector,
         DebtThrottle debtThrottle,
         Counter droppedPrepares) {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionContext.class);

@@ -40,7 +40,12 @@ public final class TransactionFactory {
                 .register(registry);
         var debtThrottle = new DebtThrottle(node.environment().scheduler(), config, delayedRounds);
         this.context = new TransactionContext(
-                node, config, new SurplusBudget(config.maxSurplusBytes()), debtThrottle, droppedPrepares);
+                node,
+                config,
+                new SurplusBudget(config.maxSurplusBytes()),
+                new BacklogDetector(node.environment().scheduler(), config.resendInterval()),
+                debtThrottle,
+                droppedPrepares);
         this.metadata = node.metadata();
     }
 

@@ -1,0 +1,58 @@
+package io.cinder.load.push;
+
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.replica.PartId;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.storage.segment.EncodedSegment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/// Records the prepares that one node receives. It confirms a part only if it received all of its segments itself.
+final class FakeReplica {
+    final List<Prepare> requests = new ArrayList<>();
+    NodeIncarnation incarnation;
+    /// Responses wait for this, as for an fsync.
+    CompletableFuture<Empty> sync = CompletableFuture.completedFuture(Empty.INSTANCE);
+    /// Runs before a request reads [#sync].
+    Runnable onRequest = () -> {};
+
+    private final Map<PartId, Map<Integer, EncodedSegment>> segments = new HashMap<>();
+
+    FakeReplica(Rpc rpc, NodeIncarnation incarnation) {
+        this.incarnation = incarnation;
+        rpc.registerHandler(Prepare.class, this::handlePrepare);
+    }
+
+    Collection<EncodedSegment> getSegments(TransactionId transactionId, TabletId tabletId) {
+        return segments.getOrDefault(new PartId(transactionId, tabletId), Map.of())
+                .values();
+    }
+
+    private CompletableFuture<Prepare.Response> handlePrepare(Prepare request) {
+        requests.add(request);
+        onRequest.run();
+        for (Prepare.PendingSegment segment : request.segments()) {
+            segments.computeIfAbsent(new PartId(request.transactionId(), segment.tabletId()), _ -> new TreeMap<>())
+                    .put(segment.segmentIndex(), new EncodedSegment(0, 0, segment.rowCount(), segment.bytes()));
+        }
+        var response = new Prepare.Response(
+                incarnation,
+                request.confirmations().stream()
+                        .map(Prepare.Confirmation::manifest)
+                        .filter(manifest -> getSegments(request.transactionId(), manifest.tabletId())
+                                        .size()
+                                == manifest.segmentCount())
+                        .map(manifest -> new Prepare.ConfirmedTablet(manifest.tabletId(), 1))
+                        .toList());
+        return sync.thenApply(_ -> response);
+    }
+}

@@ -1,0 +1,292 @@
+package io.cinder.load.push;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.NodeId;
+import io.cinder.format.InputDialect;
+import io.cinder.load.LoadConfig;
+import io.cinder.load.Loader;
+import io.cinder.load.SimulatedUpload;
+import io.cinder.load.TestRows;
+import io.cinder.load.pipeline.PipelineConfig;
+import io.cinder.load.transaction.TransactionConfig;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.metadata.CachingMetadataClient;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Runs four loaders on a simulated network. Nodes 0 to 2 hold the replicas.
+class PushServiceTest {
+    private static final byte[] SMALL_BODY = TestRows.createCsv(100);
+    private static final int LARGE_ROW_COUNT = 10_000;
+    private static final byte[] LARGE_BODY = TestRows.createCsv(LARGE_ROW_COUNT);
+    private static final LoadConfig CONFIG = new LoadConfig(
+            TransactionConfig.forHeap(8 << 20),
+            new PipelineConfig(64 << 10, 16 << 20, Duration.ofSeconds(3), Duration.ofMillis(100), Long.MAX_VALUE),
+            PushConfig.DEFAULT);
+
+    private final List<SimulatedProcess> processes = new ArrayList<>();
+    private final List<FakeReplica> replicas = new ArrayList<>();
+    private final List<Loader> loaders = new ArrayList<>();
+    private final List<PushService> services = new ArrayList<>();
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess coordinatorProcess = simulation.addProcess("coordinator");
+    private final FakeCoordinator coordinator = new FakeCoordinator(coordinatorProcess.getRpc());
+
+    @BeforeEach
+    void startNodes() {
+        for (int index = 0; index < 4; index++) {
+            SimulatedProcess process = simulation.addProcess("node-" + index);
+            processes.add(process);
+            NodeIncarnation incarnation = registerNode(index, 1);
+            replicas.add(new FakeReplica(process.getRpc(), incarnation));
+            var client = new RetryingCoordinatorClient(
+                    process.getEnvironment(), process.getRpc(), List.of(coordinatorProcess.getAddress()));
+            var metadata = new CachingMetadataClient(process.getEnvironment().scheduler(), client);
+            var registry = new PrometheusRegistry();
+            loaders.add(new Loader(
+                    new NodeContext(process.getEnvironment(), incarnation, process.getRpc(), client, metadata),
+                    CONFIG,
+                    registry));
+            services.add(new PushService(loaders.getLast(), registry));
+        }
+    }
+
+    @AfterEach
+    void checkThatNothingRemainsOpen() {
+        simulation.runUntil(coordinator.openTransactions::isEmpty);
+        assertThat(loaders).allMatch(loader -> loader.pipelines().getUsedMemoryBytes() == 0);
+    }
+
+    @Test
+    void sendsOnePreparePerNodeForSmallLoadAndNoneForItsRetries() {
+        assertThat(awaitOutcome(startPush(3, "label", SMALL_BODY))).isEqualTo("LOADED");
+        assertThat(awaitOutcome(startPush(0, "label", SMALL_BODY))).isEqualTo("DUPLICATE");
+        assertThat(awaitOutcome(startPush(1, "label", "not parsed".getBytes(UTF_8))))
+                .isEqualTo("LABEL_CONFLICT");
+        assertThat(replicas).map(replica -> replica.requests.size()).containsExactly(1, 1, 1, 0);
+        assertCommittedOnMajority("label", 100);
+    }
+
+    @Test
+    void commitsEveryRowOnMajorityWhenFramesAreLostAndDuplicated() {
+        replicas.get(2).sync = new CompletableFuture<>();
+        simulation.getNetwork().setLossProbability(0.1);
+        simulation.getNetwork().setDuplicationProbability(0.1);
+        for (int index = 0; index < 10; index++) {
+            assertThat(awaitOutcome(startPush(index % 4, "label-" + index, LARGE_BODY)))
+                    .isEqualTo("LOADED");
+            assertCommittedOnMajority("label-" + index, LARGE_ROW_COUNT);
+        }
+    }
+
+    @Test
+    void neverWaitsForSlowReplicaAndDropsItsCopiesUntilItIsNeeded() {
+        FakeReplica slowReplica = replicas.get(2);
+        slowReplica.sync = new CompletableFuture<>();
+        for (int index = 0; index < 5; index++) {
+            PushReport report = simulation.await(
+                    startPush(3, "label-" + index, LARGE_BODY),
+                    CONFIG.transaction().resendInterval());
+            assertThat(report.outcome()).isEqualTo(new PushOutcome.Loaded());
+        }
+        int requestCount = slowReplica.requests.size();
+        assertThat(requestCount).isLessThan(replicas.get(0).requests.size() / 2);
+
+        processes.get(1).kill();
+        CompletableFuture<PushReport> push = startPush(3, "label", SMALL_BODY);
+        simulation.runUntil(
+                () -> slowReplica.requests.size() > requestCount,
+                CONFIG.transaction().resendInterval().dividedBy(2));
+        slowReplica.sync.complete(Empty.INSTANCE);
+        assertThat(awaitOutcome(push)).isEqualTo("LOADED");
+    }
+
+    @Test
+    void resendsNothingToReplicasThatWorkThroughBacklog() {
+        for (FakeReplica replica : replicas) {
+            replica.onRequest = () -> replica.sync = replica.sync.thenCompose(_ -> {
+                var served = new CompletableFuture<Empty>();
+                simulation.schedule(Duration.ofMillis(200), () -> served.complete(Empty.INSTANCE));
+                return served;
+            });
+        }
+        List<CompletableFuture<PushReport>> pushes = IntStream.range(0, 50)
+                .mapToObj(index -> startPush(3, "label-" + index, SMALL_BODY))
+                .toList();
+        assertThat(pushes).map(this::awaitOutcome).containsOnly("LOADED");
+        assertThat(replicas).map(replica -> replica.requests.size()).containsExactly(50, 50, 50, 0);
+    }
+
+    @Test
+    void failsWithNoQuorumWhenTwoReplicasAreDown() {
+        processes.get(1).kill();
+        processes.get(2).pause();
+        assertThat(awaitOutcome(startPush(0, "small", SMALL_BODY))).isEqualTo("NO_QUORUM");
+        assertThat(awaitOutcome(startPush(0, "large", LARGE_BODY))).isEqualTo("NO_QUORUM");
+        assertThat(coordinator.commits).isEmpty();
+    }
+
+    @Test
+    void sendsManifestsAgainWhenReplicaRestartsBeforeCommit() {
+        processes.get(2).kill();
+        FakeReplica replica = replicas.get(1);
+        replica.sync = new CompletableFuture<>();
+        CompletableFuture<PushReport> push = startPush(3, "label", SMALL_BODY);
+        simulation.runUntil(() -> !replica.requests.isEmpty());
+        replica.incarnation = registerNode(1, 2);
+        replica.sync.complete(Empty.INSTANCE);
+
+        assertThat(awaitOutcome(push)).isEqualTo("LOADED");
+        assertThat(replica.requests).map(request -> request.segments().size()).containsExactly(8, 0);
+        assertCommittedOnMajority("label", 100);
+    }
+
+    @Test
+    void asksAgainAfterLostCommitResponseAndOtherwiseReportsUnknownOutcome() {
+        coordinator.losesCommitResponses = true;
+        assertThat(awaitOutcome(startPush(3, "unknown", SMALL_BODY))).isEqualTo("OUTCOME_UNKNOWN");
+
+        CompletableFuture<PushReport> push = startPush(3, "recovered", SMALL_BODY);
+        simulation.runUntil(() -> coordinator.commits.size() == 2);
+        coordinator.losesCommitResponses = false;
+        assertThat(awaitOutcome(push)).isEqualTo("LOADED");
+    }
+
+    @Test
+    void retriesAbortOfTruncatedBodyUntilCoordinatorIsReachable() {
+        SimulatedUpload upload = createUpload(3, SMALL_BODY).stallAt(SMALL_BODY.length);
+        CompletableFuture<PushReport> push = startPush(3, "label", upload);
+        simulation.runFor(Duration.ofSeconds(1));
+        simulation.getNetwork().isolate(coordinatorProcess.getAddress());
+        upload.truncateBody();
+        assertThat(awaitOutcome(push)).isEqualTo("MALFORMED_INPUT");
+
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(coordinator.openTransactions).hasSize(1);
+        simulation.getNetwork().healPartitions();
+        simulation.runUntil(coordinator.openTransactions::isEmpty);
+    }
+
+    /// The first offset stalls before the partitions are created, and the second after it.
+    @ParameterizedTest
+    @ValueSource(ints = {10, 390_000})
+    void commitsRetryOfStalledAttemptsAndComparesTheirPayloads(int stallOffset) {
+        SimulatedUpload sameUpload = createUpload(0, LARGE_BODY).stallAt(stallOffset);
+        SimulatedUpload otherUpload =
+                createUpload(1, TestRows.createCsv(LARGE_ROW_COUNT + 1)).stallAt(stallOffset);
+        CompletableFuture<PushReport> samePush = startPush(0, "label", sameUpload);
+        CompletableFuture<PushReport> otherPush = startPush(1, "label", otherUpload);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(replicas.get(0).requests.isEmpty()).isEqualTo(stallOffset == 10);
+
+        assertThat(awaitOutcome(startPush(2, "label", LARGE_BODY))).isEqualTo("LOADED");
+        sameUpload.sendRest();
+        otherUpload.sendRest();
+        assertThat(awaitOutcome(samePush)).isEqualTo("DUPLICATE");
+        assertThat(awaitOutcome(otherPush)).isEqualTo("LABEL_CONFLICT");
+    }
+
+    @Test
+    void loadsOnlyTwoOfManyCompleteAttempts() {
+        var sync = new CompletableFuture<Empty>();
+        List<CompletableFuture<PushReport>> pushes = startSlowAttempts(sync, 6);
+        sync.complete(Empty.INSTANCE);
+
+        assertThat(pushes).map(this::awaitOutcome).containsOnlyOnce("LOADED").containsOnly("LOADED", "DUPLICATE");
+        assertThat(replicas.get(0).requests.stream().map(Prepare::transactionId).distinct())
+                .hasSize(2);
+    }
+
+    @Test
+    void racesCompleteAttemptsWhoseLoaderIsPaused() {
+        var sync = new CompletableFuture<Empty>();
+        List<CompletableFuture<PushReport>> pushes = startSlowAttempts(sync, 2);
+        processes.get(3).pause();
+        sync.complete(Empty.INSTANCE);
+
+        assertThat(awaitOutcome(startPush(0, "label", SMALL_BODY))).isEqualTo("LOADED");
+        processes.get(3).resume();
+        assertThat(pushes).map(this::awaitOutcome).containsOnly("DUPLICATE");
+    }
+
+    private List<CompletableFuture<PushReport>> startSlowAttempts(CompletableFuture<Empty> sync, int attemptCount) {
+        replicas.forEach(replica -> replica.sync = sync);
+        List<CompletableFuture<PushReport>> pushes = new ArrayList<>();
+        for (int index = 0; index < attemptCount; index++) {
+            pushes.add(startPush(3, "label", SMALL_BODY));
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        return pushes;
+    }
+
+    private NodeIncarnation registerNode(int nodeIndex, long incarnationNumber) {
+        var incarnation = new NodeIncarnation(new NodeId(nodeIndex), incarnationNumber);
+        SimulatedProcess process = processes.get(nodeIndex);
+        coordinator.nodes.put(
+                incarnation.nodeId(),
+                new NodeDescriptor(incarnation, process.getName(), process.getAddress(), 0, "rack", NodeState.ALIVE));
+        return incarnation;
+    }
+
+    private SimulatedUpload createUpload(int nodeIndex, byte[] body) {
+        return new SimulatedUpload(
+                simulation, processes.get(nodeIndex).getEnvironment().scheduler(), body);
+    }
+
+    private CompletableFuture<PushReport> startPush(int nodeIndex, String label, byte[] body) {
+        return startPush(nodeIndex, label, createUpload(nodeIndex, body));
+    }
+
+    private CompletableFuture<PushReport> startPush(int nodeIndex, String label, SimulatedUpload upload) {
+        var request = new PushRequest(
+                "test", "events", new Label(label), "root", PushOptions.parse(Map.of(), InputDialect.NATIVE));
+        return services.get(nodeIndex).startPush(request, upload.getQueue());
+    }
+
+    private String awaitOutcome(CompletableFuture<PushReport> push) {
+        return switch (simulation.await(push).outcome()) {
+            case PushOutcome.Loaded _ -> "LOADED";
+            case PushOutcome.Duplicate _ -> "DUPLICATE";
+            case PushOutcome.Failed(CinderException error) -> error.getCode().name();
+        };
+    }
+
+    private void assertCommittedOnMajority(String label, int rowCount) {
+        CommitTransaction commit = coordinator.commits.get(new Label(label));
+        List<EncodedSegment> acknowledgedSegments = new ArrayList<>();
+        for (CommitTransaction.Acknowledgement acknowledgement : commit.acknowledgements()) {
+            FakeReplica replica = replicas.get(acknowledgement.node().nodeId().value());
+            acknowledgement.tabletIndexes().stream()
+                    .forEach(index -> acknowledgedSegments.addAll(replica.getSegments(
+                            commit.transactionId(), commit.tablets().get(index).tabletId())));
+        }
+        long[] eachIdTwice =
+                LongStream.range(0, 2L * rowCount).map(index -> index / 2).toArray();
+        assertThat(TestRows.readSortedIds(acknowledgedSegments)).isEqualTo(eachIdTwice);
+    }
+}
