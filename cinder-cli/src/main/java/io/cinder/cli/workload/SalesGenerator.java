@@ -2,6 +2,7 @@ package io.cinder.cli.workload;
 
 import static io.cinder.cli.workload.SalesRowWriter.encodeText;
 
+import io.cinder.cli.workload.SalesRowWriter.ShortText;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -17,15 +18,15 @@ public final class SalesGenerator {
     private static final int SOURCE_COUNT = 8;
     private static final ZipfSampler STORES = new ZipfSampler(4_600);
     private static final ZipfSampler PRODUCTS = new ZipfSampler(Products.COUNT);
-    private static final byte[][] CATEGORIES =
-            Products.CATEGORIES.stream().map(SalesRowWriter::encodeText).toArray(byte[][]::new);
-    private static final byte[][] PAYMENT_TYPES = Stream.of("card", "card", "card", "cash", "mobile", "gift_card")
+    private static final ShortText[] CATEGORIES =
+            Products.CATEGORIES.stream().map(SalesRowWriter::encodeText).toArray(ShortText[]::new);
+    private static final ShortText[] PAYMENT_TYPES = Stream.of("card", "card", "card", "cash", "mobile", "gift_card")
             .map(SalesRowWriter::encodeText)
-            .toArray(byte[][]::new);
+            .toArray(ShortText[]::new);
     private static final int[] QUANTITIES = {1, 1, 1, 1, 2, 2, 3, 6};
-    private static final byte[] SKU_PREFIX = encodeText(Products.SKU_PREFIX);
-    private static final byte[] PROMOTION_PREFIX = encodeText("PROMO");
-    private static final byte[] SALE_DATE = encodeText("2027-01-08");
+    private static final ShortText SKU_PREFIX = encodeText(Products.SKU_PREFIX);
+    private static final ShortText PROMOTION_PREFIX = encodeText("PROMO");
+    private static final ShortText SALE_DATE = encodeText("2027-01-08");
     private static final int MAX_RECEIPT_LINE_COUNT = 12;
     private static final int REGISTER_COUNT = 24;
     private static final int PROMOTION_COUNT = 200;
@@ -45,7 +46,8 @@ public final class SalesGenerator {
     /// Native buffers reach a socket without a copy. There are as many as were ever in use at once.
     private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
 
-    private record Receipt(long id, int storeId, int secondOfDay, int registerId, byte[] paymentType, int customerId) {}
+    private record Receipt(
+            long id, int storeId, int secondOfDay, int registerId, ShortText paymentType, int customerId) {}
 
     /// @param batchBytes a batch ends with the first row that reaches this size
     public SalesGenerator(long seed, BodyFormat format, int batchBytes) {
@@ -81,13 +83,14 @@ public final class SalesGenerator {
         int endPosition = body.position() + batchBytes;
         long receiptId = firstReceiptIds[(int) (batchIndex % SOURCE_COUNT)]
                 + batchIndex / SOURCE_COUNT * Math.ceilDiv(batchBytes, format.getMeanReceiptBytes());
-        while (body.position() < endPosition) {
+        while (writer.getPosition() < endPosition) {
             Receipt receipt = drawReceipt(receiptId++, random);
             int lineCount = 1 + random.nextInt(MAX_RECEIPT_LINE_COUNT);
-            for (int lineNumber = 1; lineNumber <= lineCount && body.position() < endPosition; lineNumber++) {
+            for (int lineNumber = 1; lineNumber <= lineCount && writer.getPosition() < endPosition; lineNumber++) {
                 writeRow(receipt, lineNumber, random, writer, totals);
             }
         }
+        writer.flush();
     }
 
     private static Receipt drawReceipt(long id, SplittableRandom random) {
@@ -117,7 +120,7 @@ public final class SalesGenerator {
         writer.startField().putNumber(receipt.storeId());
         writer.startField()
                 .putQuote()
-                .putBytes(SKU_PREFIX)
+                .putText(SKU_PREFIX)
                 .putDigits(skuNumber, Products.SKU_DIGIT_COUNT)
                 .putQuote();
         writeDateTime(receipt.secondOfDay(), writer.startField());
@@ -138,7 +141,7 @@ public final class SalesGenerator {
         if (random.nextDouble() < PROMOTION_PROBABILITY) {
             writer.startField()
                     .putQuote()
-                    .putBytes(PROMOTION_PREFIX)
+                    .putText(PROMOTION_PREFIX)
                     .putDigits(random.nextInt(PROMOTION_COUNT), 3)
                     .putQuote();
         } else {
@@ -148,7 +151,7 @@ public final class SalesGenerator {
     }
 
     private static void writeDateTime(int secondOfDay, SalesRowWriter writer) {
-        writer.putQuote().putBytes(SALE_DATE).putCharacter(' ');
+        writer.putQuote().putText(SALE_DATE).putCharacter(' ');
         writer.putDigits(secondOfDay / 3600, 2).putCharacter(':');
         writer.putDigits(secondOfDay / 60 % 60, 2).putCharacter(':');
         writer.putDigits(secondOfDay % 60, 2).putQuote();

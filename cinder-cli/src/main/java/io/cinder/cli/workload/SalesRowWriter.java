@@ -16,6 +16,7 @@ final class SalesRowWriter {
 
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int BUFFER_BYTES = 8 << 10;
     private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
     private static final int WORD_DIGIT_COUNT = 8;
     private static final int WORD_LIMIT = 100_000_000;
@@ -26,31 +27,47 @@ final class SalesRowWriter {
             .map(value -> (value / 1000) | ((value / 100 % 10) << 8) | ((value / 10 % 10) << 16) | ((value % 10) << 24))
             .toArray();
 
-    private static final byte[][] JSON_KEYS = Stream.of(SalesColumn.values())
+    private static final ShortText[] JSON_KEYS = Stream.of(SalesColumn.values())
             .map(column ->
                     encodeText((column == SalesColumn.STORE_ID ? "{\"" : ",\"") + column.getColumnName() + "\":"))
-            .toArray(byte[][]::new);
-    private static final byte[] JSON_NULL = encodeText("null");
-    private static final byte[] CSV_NULL = encodeText("\\N");
+            .toArray(ShortText[]::new);
+    private static final ShortText JSON_NULL = encodeText("null");
+    private static final ShortText CSV_NULL = encodeText("\\N");
 
     private final ByteBuffer output;
     private final boolean json;
-    private final byte[] row = new byte[MAX_ROW_BYTES];
-    private int rowBytes;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private int bufferedBytes;
     private int columnIndex;
+
+    /// At most 16 bytes, which two stores copy.
+    record ShortText(long firstWord, long secondWord, int lengthBytes) {}
 
     SalesRowWriter(ByteBuffer output, BodyFormat format) {
         this.output = output;
         json = format == BodyFormat.JSON;
     }
 
-    static byte[] encodeText(String text) {
-        return text.getBytes(UTF_8);
+    static ShortText encodeText(String text) {
+        ByteBuffer bytes = ByteBuffer.allocate(2 * Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(text.getBytes(UTF_8));
+        return new ShortText(bytes.getLong(0), bytes.getLong(Long.BYTES), bytes.position());
+    }
+
+    /// Returns the position that the output has after the next [#flush].
+    int getPosition() {
+        return output.position() + bufferedBytes;
+    }
+
+    void flush() {
+        output.put(buffer, 0, bufferedBytes);
+        bufferedBytes = 0;
     }
 
     SalesRowWriter startField() {
         if (json) {
-            putBytes(JSON_KEYS[columnIndex]);
+            putText(JSON_KEYS[columnIndex]);
         } else if (columnIndex > 0) {
             putCharacter(',');
         }
@@ -63,8 +80,9 @@ final class SalesRowWriter {
             putCharacter('}');
         }
         putCharacter('\n');
-        output.put(row, 0, rowBytes);
-        rowBytes = 0;
+        if (bufferedBytes > BUFFER_BYTES - MAX_ROW_BYTES) {
+            flush();
+        }
         columnIndex = 0;
     }
 
@@ -74,11 +92,11 @@ final class SalesRowWriter {
     }
 
     void putNull() {
-        putBytes(json ? JSON_NULL : CSV_NULL);
+        putText(json ? JSON_NULL : CSV_NULL);
     }
 
-    void putString(byte[] text) {
-        putQuote().putBytes(text).putQuote();
+    void putString(ShortText text) {
+        putQuote().putText(text).putQuote();
     }
 
     void putCents(int cents) {
@@ -100,19 +118,20 @@ final class SalesRowWriter {
     }
 
     SalesRowWriter putCharacter(char character) {
-        row[rowBytes++] = (byte) character;
+        buffer[bufferedBytes++] = (byte) character;
         return this;
     }
 
-    SalesRowWriter putBytes(byte[] bytes) {
-        System.arraycopy(bytes, 0, row, rowBytes, bytes.length);
-        rowBytes += bytes.length;
+    SalesRowWriter putText(ShortText text) {
+        LONG_VIEW.set(buffer, bufferedBytes, text.firstWord());
+        LONG_VIEW.set(buffer, bufferedBytes + Long.BYTES, text.secondWord());
+        bufferedBytes += text.lengthBytes();
         return this;
     }
 
     private SalesRowWriter putLastDigits(long digits, int digitCount) {
-        LONG_VIEW.set(row, rowBytes, (digits | ASCII_ZEROS) >>> (Byte.SIZE * (WORD_DIGIT_COUNT - digitCount)));
-        rowBytes += digitCount;
+        LONG_VIEW.set(buffer, bufferedBytes, (digits | ASCII_ZEROS) >>> (Byte.SIZE * (WORD_DIGIT_COUNT - digitCount)));
+        bufferedBytes += digitCount;
         return this;
     }
 
