@@ -23,6 +23,10 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cinder</groupId>
       <artifactId>cinder-testkit</artifactId>
       <version>${project.version}</version>

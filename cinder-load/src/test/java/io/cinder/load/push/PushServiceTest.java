@@ -69,7 +69,7 @@ class PushServiceTest {
             var metadata = new CachingMetadataClient(process.getEnvironment().scheduler(), client);
             var registry = new PrometheusRegistry();
             loaders.add(new Loader(
-                    new NodeContext(process.getEnvironment(), incarnation, process.getRpc(), client, metadata),
+                    new NodeContext(process.getEnvironment(), incarnation, process.getRpc(), client, metadata, 0),
                     CONFIG,
                     registry));
             services.add(new PushService(loaders.getLast(), registry));

@@ -7,9 +7,12 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.rpc.Rpc;
 
 /// The dependencies of the storage, load and query services of a registered node.
+///
+/// @param clusterEpoch the epoch in which `incarnation` registered
 public record NodeContext(
         Environment environment,
         NodeIncarnation incarnation,
         Rpc rpc,
         CoordinatorClient coordinator,
-        MetadataClient metadata) {}
+        MetadataClient metadata,
+        int clusterEpoch) {}

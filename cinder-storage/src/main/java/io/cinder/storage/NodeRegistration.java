@@ -1,0 +1,115 @@
+package io.cinder.storage;
+
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.RegisterNode;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.storage.file.DataDirectory;
+import io.cinder.storage.file.MirroredFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Starts a new incarnation of a node, and ties its disk to one cluster and one node name. It runs on the event loop.
+public final class NodeRegistration {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRegistration.class);
+    private static final RecordCodec<DiskIdentity> CODEC = RecordCodec.of(DiskIdentity.class);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final Environment environment;
+    private final CoordinatorClient coordinator;
+    private final MirroredFile<DiskIdentity> identityFile;
+
+    private NodeRegistration(Environment environment, CoordinatorClient coordinator) {
+        this.environment = environment;
+        this.coordinator = coordinator;
+        this.identityFile = new MirroredFile<>(environment.disk(), "identity", CODEC);
+    }
+
+    /// Registers the node called `name`, and retries until a leader answers.
+    ///
+    /// The result fails with `IDENTITY_MISMATCH` if the disk belongs to another cluster or node.
+    public static CompletableFuture<NodeContext> registerNode(
+            Environment environment,
+            Rpc rpc,
+            CoordinatorClient coordinator,
+            MetadataClient metadata,
+            String name,
+            int httpPort,
+            String rack) {
+        var registration = new NodeRegistration(environment, coordinator);
+        var startNonce =
+                new UUID(environment.random().nextLong(), environment.random().nextLong());
+        return environment
+                .workers()
+                .submit(WorkClass.LOG_IO, () -> registration.readKnownCluster(name))
+                .thenCompose(knownCluster -> registration.registerIncarnation(new RegisterNode(
+                        startNonce, knownCluster.orElse(null), name, rpc.getLocalAddress(), httpPort, rack)))
+                .thenApply(response -> new NodeContext(
+                        environment,
+                        response.incarnation(),
+                        rpc,
+                        coordinator,
+                        metadata,
+                        response.cluster().epoch()));
+    }
+
+    private Optional<ClusterIdentity> readKnownCluster(String name) throws IOException {
+        Optional<DiskIdentity> identity = identityFile.recoverRecord();
+        if (identity.isEmpty() && DataDirectory.existsOn(environment.disk())) {
+            throw new CinderException(
+                    ErrorCode.IDENTITY_MISMATCH,
+                    "The data directory of node '%s' has data but no intact identity file; restore that file, or start with an empty directory"
+                            .formatted(name));
+        }
+        if (identity.isPresent() && !identity.get().nodeName().equals(name)) {
+            throw new CinderException(
+                    ErrorCode.IDENTITY_MISMATCH,
+                    "The data directory belongs to node '%s', not to node '%s'"
+                            .formatted(identity.get().nodeName(), name));
+        }
+        return identity.map(DiskIdentity::cluster);
+    }
+
+    private CompletableFuture<RegisterNode.Response> registerIncarnation(RegisterNode request) {
+        var registered = new CompletableFuture<RegisterNode.Response>();
+        sendUntilAnswered(request, registered);
+        return registered.thenCompose(response -> environment.workers().submit(WorkClass.LOG_IO, () -> {
+            if (!response.cluster().equals(request.knownCluster())) {
+                identityFile.writeRecord(new DiskIdentity(response.cluster(), request.name()));
+            }
+            return response;
+        }));
+    }
+
+    private void sendUntilAnswered(RegisterNode request, CompletableFuture<RegisterNode.Response> result) {
+        Futures.addCallback(
+                coordinator.call(request, REQUEST_TIMEOUT), environment.scheduler(), result::complete, failure -> {
+                    if (failure.getCode().isRetryable()) {
+                        LOG.warn(
+                                "Node '{}' is waiting for a coordinator leader: {}",
+                                request.name(),
+                                failure.getMessage());
+                        environment.scheduler().schedule(RETRY_DELAY, () -> sendUntilAnswered(request, result));
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    /// The record of the identity file.
+    record DiskIdentity(ClusterIdentity cluster, String nodeName) {}
+}

@@ -1,0 +1,57 @@
+package io.cinder.storage.checkpoint;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Disk;
+import io.cinder.protocol.replica.FetchVersions.SegmentLocation;
+import io.cinder.protocol.replica.PartId;
+import io.cinder.storage.file.MirroredFile;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.log.LogPosition;
+import io.cinder.storage.log.LoggedSegment;
+import io.cinder.storage.replica.Rowset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The location of every live segment of a node at one instant. It is the record of a [MirroredFile].
+///
+/// @param epoch the cluster epoch to which the versions belong
+/// @param nextFileNumber exceeds the number of every file that this checkpoint refers to
+/// @param logPosition the segment log continues here
+record Checkpoint(
+        int epoch,
+        long nextFileNumber,
+        LogPosition logPosition,
+        List<ReplicaEntry> replicas,
+        List<PendingEntry> pendingSegments) {
+    private static final RecordCodec<Checkpoint> CODEC = RecordCodec.of(Checkpoint.class);
+
+    static MirroredFile<Checkpoint> getFile(Disk disk) {
+        return new MirroredFile<>(disk, "checkpoint", CODEC);
+    }
+
+    record ReplicaEntry(TabletId tabletId, TableId tableId, List<RowsetEntry> rowsets) {}
+
+    record RowsetEntry(
+            long[] versionRanges, @Nullable TransactionId loadTransactionId, List<SegmentLocation> segments) {
+        static RowsetEntry of(Rowset rowset) {
+            return new RowsetEntry(
+                    rowset.getVersions().toArray(),
+                    rowset.getLoadTransactionId(),
+                    Lists.transform(rowset.getSegments(), StoredSegment::getLocation));
+        }
+    }
+
+    record PendingEntry(PartId part, int segmentIndex, int rowCount, SegmentLocation location) {
+        static PendingEntry of(LoggedSegment segment) {
+            return new PendingEntry(
+                    segment.part(),
+                    segment.segmentIndex(),
+                    segment.rowCount(),
+                    segment.stored().getLocation());
+        }
+    }
+}

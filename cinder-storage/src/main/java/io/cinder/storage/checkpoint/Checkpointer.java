@@ -1,0 +1,158 @@
+package io.cinder.storage.checkpoint;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.storage.file.DataFile;
+import io.cinder.storage.file.FileKind;
+import io.cinder.storage.file.MirroredFile;
+import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.Replica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/// Makes the node's state durable at intervals, then deletes the files that it no longer needs. It belongs to the
+/// event loop.
+///
+/// Nothing waits for a checkpoint. Until one covers a change, the files of the previous state remain, and the
+/// coordinator keeps the binding records from which the change can be repeated.
+public final class Checkpointer {
+    /// Encoding a segment's entry takes under a microsecond, so this keeps checkpoints to about 2% of one core.
+    private static final Duration MIN_INTERVAL_PER_SEGMENT = Duration.ofNanos(40_000);
+
+    private final LocalStorage storage;
+    private final int epoch;
+    private final Duration interval;
+    private final LongSupplier appliedIndex;
+    private final MirroredFile<Checkpoint> file;
+    private DurableState durableState = new DurableState(0, Map.of());
+    private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
+    private long durableChangeCount = -1;
+    private long nextCheckpointNanos;
+
+    /// @param appliedIndex supplies the log index through which publish events are applied
+    public Checkpointer(LocalStorage storage, int epoch, Duration interval, LongSupplier appliedIndex) {
+        this.storage = storage;
+        this.epoch = epoch;
+        this.interval = interval;
+        this.appliedIndex = appliedIndex;
+        this.file = Checkpoint.getFile(storage.environment().disk());
+        this.nextCheckpointNanos = storage.getScheduler().getNanoTime();
+    }
+
+    /// Restores the state on the disk, and returns the cluster epoch of its versions.
+    public CompletableFuture<Integer> recoverState() {
+        return storage.environment()
+                .workers()
+                .submit(WorkClass.BACKGROUND, () -> StorageRecovery.readDisk(storage, file, epoch))
+                .thenApply(StorageRecovery::restoreState);
+    }
+
+    public DurableState getDurableState() {
+        return durableState;
+    }
+
+    public void writeCheckpointIfDue() {
+        if (runningCheckpoint.isDone() && storage.getScheduler().getNanoTime() - nextCheckpointNanos >= 0) {
+            runningCheckpoint = startCheckpoint();
+        }
+    }
+
+    /// Writes a checkpoint after any running one. A failure is reported, and completes the result normally.
+    public CompletableFuture<Void> writeCheckpoint() {
+        runningCheckpoint = runningCheckpoint.thenCompose(_ -> startCheckpoint());
+        return runningCheckpoint;
+    }
+
+    private CompletableFuture<Void> startCheckpoint() {
+        long changeCount =
+                storage.replicas().getChangeCount() + storage.pending().getChangeCount();
+        DurableState state = captureDurableState();
+        List<DataFile> unusedFiles = storage.directory().getFiles().stream()
+                .filter(DataFile::isUnused)
+                .toList();
+        nextCheckpointNanos = storage.getScheduler().getNanoTime() + interval.toNanos();
+        CompletableFuture<?> written =
+                changeCount == durableChangeCount ? CompletableFuture.completedFuture(null) : writeState();
+        return written.thenCompose(_ -> {
+                    durableChangeCount = changeCount;
+                    durableState = state;
+                    return releaseFiles(unusedFiles);
+                })
+                .exceptionally(failure -> {
+                    storage.diskMonitor().reportFailure("write a checkpoint", CinderException.from(failure));
+                    return null;
+                });
+    }
+
+    private DurableState captureDurableState() {
+        Map<TabletId, Long> gaps = new LinkedHashMap<>();
+        for (Replica replica : storage.replicas().getReplicasWithGaps()) {
+            gaps.put(replica.getTabletId(), replica.getContiguousVersion());
+        }
+        return new DurableState(appliedIndex.getAsLong(), gaps);
+    }
+
+    private CompletableFuture<?> writeState() {
+        Checkpoint checkpoint = captureCheckpoint();
+        List<DataFile> segmentFiles = storage.directory().getFiles().stream()
+                .filter(dataFile -> dataFile.getKind() == FileKind.SEGMENTS && dataFile.getLiveBytes() > 0)
+                .toList();
+        long segmentCount = checkpoint.pendingSegments().size()
+                + storage.replicas().getReplicas().stream()
+                        .mapToLong(Replica::getSegmentCount)
+                        .sum();
+        nextCheckpointNanos += segmentCount * MIN_INTERVAL_PER_SEGMENT.toNanos();
+        return storage.environment().workers().submit(WorkClass.BACKGROUND, () -> {
+            for (DataFile segmentFile : segmentFiles) {
+                segmentFile.sync();
+            }
+            storage.directory().syncDirectory();
+            file.writeRecord(checkpoint);
+            return checkpoint;
+        });
+    }
+
+    /// The entries are lazy views of immutable lists, so the worker does the work per segment.
+    private Checkpoint captureCheckpoint() {
+        List<Checkpoint.ReplicaEntry> replicas = new ArrayList<>();
+        for (Replica replica : storage.replicas().getReplicas()) {
+            if (replica.getSegmentCount() > 0) {
+                replicas.add(new Checkpoint.ReplicaEntry(
+                        replica.getTabletId(),
+                        replica.getTableId(),
+                        Lists.transform(replica.getRowsets(), Checkpoint.RowsetEntry::of)));
+            }
+        }
+        return new Checkpoint(
+                epoch,
+                storage.directory().getNextFileNumber(),
+                storage.log().getPosition(),
+                replicas,
+                Lists.transform(storage.pending().listSegments(), Checkpoint.PendingEntry::of));
+    }
+
+    private CompletableFuture<Void> releaseFiles(List<DataFile> unusedFiles) {
+        List<DataFile> obsoleteFiles = new ArrayList<>();
+        for (DataFile unusedFile : unusedFiles) {
+            if (unusedFile.getKind() != FileKind.LOG || !storage.log().recycleFile(unusedFile)) {
+                obsoleteFiles.add(unusedFile);
+            }
+        }
+        if (obsoleteFiles.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return storage.environment().workers().submit(WorkClass.BACKGROUND, () -> {
+            for (DataFile obsoleteFile : obsoleteFiles) {
+                storage.directory().deleteFile(obsoleteFile);
+            }
+            return null;
+        });
+    }
+}

@@ -1,0 +1,33 @@
+package io.cinder.storage.compaction;
+
+import java.time.Duration;
+
+/// When and how widely a replica's segments are merged. The counts exclude segments of the final size.
+///
+/// @param activeSegmentCount a replica that receives loads is merged above this count
+/// @param idleSegmentCount a replica that has received no load for `idleDelay` is merged above this count
+/// @param maxSegmentCount a replica refuses prepares, and postpones background repair, from this count
+/// @param maxFanIn the most segments in one merge
+/// @param maxMergeBytes the most input bytes of one merge; a segment of a quarter of this has its final size
+public record CompactionConfig(
+        int activeSegmentCount,
+        int idleSegmentCount,
+        int maxSegmentCount,
+        Duration idleDelay,
+        int maxFanIn,
+        long maxMergeBytes) {
+    public static final CompactionConfig DEFAULT = new CompactionConfig(
+            // The first 1,900 loads of a tablet are then rewritten once, and the count stays below 90, where
+            // loaders start pacing.
+            64,
+            // The fixed cost per segment is then a small part of any scan.
+            20,
+            // With 50 loads in flight, the count stays within 200.
+            150,
+            // Longer than the intervals within a burst of loads.
+            Duration.ofSeconds(2),
+            // A merge holds one row group per input; the cost per row is about the same from 32 to 128 inputs.
+            128,
+            // One merge then takes seconds, and the disk reserve holds four.
+            1L << 30);
+}

@@ -1,0 +1,98 @@
+package io.cinder.storage.compaction;
+
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.SegmentSelection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/// Chooses the rowsets to merge, so that each row is rewritten as few times as a limit on the segment count allows.
+///
+/// Nothing is merged until the count exceeds its limit. The smallest segments are then merged, up to the point where
+/// adding the next would lower the *effective fan-in*: the exponential of the entropy of the input sizes. It is `n` for
+/// `n` equal inputs and near 1 if one input dominates, so size tiers form without fixed boundaries.
+final class CompactionPolicy {
+    private final CompactionConfig config;
+
+    CompactionPolicy(CompactionConfig config) {
+        this.config = config;
+    }
+
+    /// Returns the number of segments that have not reached their final size.
+    int countMergeableSegments(List<Rowset> rowsets) {
+        int segmentCount = 0;
+        for (Rowset rowset : rowsets) {
+            segmentCount += isMergeable(rowset) ? rowset.getSegmentCount() : 0;
+        }
+        return segmentCount;
+    }
+
+    /// Returns the inputs of the next merge, or nothing if none is due.
+    ///
+    /// @param unavailable the rowsets that cannot be inputs, as those of running merges
+    List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, int segmentCountLimit) {
+        if (countMergeableSegments(rowsets) <= segmentCountLimit) {
+            return List.of();
+        }
+        List<Rowset> candidates = new ArrayList<>(rowsets);
+        candidates.removeIf(rowset -> !isMergeable(rowset) || unavailable.contains(rowset));
+        int minFanIn = Math.max(2, segmentCountLimit / 4);
+        if (countMergeableSegments(candidates) < minFanIn) {
+            return List.of();
+        }
+        candidates.sort(Comparator.comparingLong(CompactionPolicy::getMeanSegmentBytes));
+        return List.copyOf(candidates.subList(0, chooseInputCount(candidates, minFanIn)));
+    }
+
+    /// Splits the segments of one compaction into merges within the limits on fan-in and size.
+    List<List<SegmentSelection>> partitionInputs(List<SegmentSelection> segments) {
+        int fanIn = Math.ceilDiv(segments.size(), Math.ceilDiv(segments.size(), config.maxFanIn()));
+        List<List<SegmentSelection>> merges = new ArrayList<>();
+        long mergeBytes = 0;
+        for (SegmentSelection segment : segments) {
+            if (merges.isEmpty() || merges.getLast().size() == fanIn || mergeBytes >= config.maxMergeBytes()) {
+                merges.add(new ArrayList<>());
+                mergeBytes = 0;
+            }
+            merges.getLast().add(segment);
+            mergeBytes += segment.segment().getSizeBytes();
+        }
+        return merges;
+    }
+
+    /// Returns the first local maximum of the effective fan-in that reaches `minFanIn`, or else the global maximum.
+    private int chooseInputCount(List<Rowset> candidates, int minFanIn) {
+        double minEntropy = StrictMath.log(minFanIn);
+        double bestEntropy = -1;
+        int bestCount = 0;
+        long totalBytes = 0;
+        int segmentCount = 0;
+        double weightedLogSizeSum = 0;
+        for (int index = 0; index < candidates.size(); index++) {
+            Rowset rowset = candidates.get(index);
+            totalBytes += rowset.getSizeBytes();
+            segmentCount += rowset.getSegmentCount();
+            if (bestCount > 0 && (segmentCount > config.maxFanIn() || totalBytes > config.maxMergeBytes())) {
+                break;
+            }
+            weightedLogSizeSum += rowset.getSizeBytes() * StrictMath.log((double) getMeanSegmentBytes(rowset));
+            double entropy = StrictMath.log((double) totalBytes) - weightedLogSizeSum / totalBytes;
+            if (segmentCount > 1 && entropy > bestEntropy) {
+                bestEntropy = entropy;
+                bestCount = index + 1;
+            } else if (bestEntropy >= minEntropy) {
+                break;
+            }
+        }
+        return bestCount;
+    }
+
+    private boolean isMergeable(Rowset rowset) {
+        return rowset.getSizeBytes() < config.maxMergeBytes() / 4 * rowset.getSegmentCount();
+    }
+
+    private static long getMeanSegmentBytes(Rowset rowset) {
+        return rowset.getSizeBytes() / rowset.getSegmentCount();
+    }
+}

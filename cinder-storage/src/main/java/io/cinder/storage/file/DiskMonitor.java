@@ -1,0 +1,102 @@
+package io.cinder.storage.file;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Disk;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Tracks free space against the watermarks, and reports disk failures. It belongs to the event loop.
+///
+/// Loads stop at the reserve and repair stops at half of it. Compaction, reclamation and checkpoints, which free
+/// space, may use the rest.
+public final class DiskMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+    private static final int RESERVE_PERCENT = 5;
+    /// Room for four of the largest merges at once.
+    private static final long MAX_RESERVE_BYTES = 4L << 30;
+    private static final long FAILURE_LOG_INTERVAL_NANOS =
+            Duration.ofSeconds(10).toNanos();
+
+    private final Environment environment;
+    private Space space = new Space(0, 0);
+    private boolean measuring;
+    private long failureCount;
+    private long lastFailureLogNanos;
+
+    public DiskMonitor(Environment environment) {
+        this.environment = environment;
+    }
+
+    public long getUsableBytes() {
+        return space.usableBytes();
+    }
+
+    public long getCapacityBytes() {
+        return space.capacityBytes();
+    }
+
+    public long getFailureCount() {
+        return failureCount;
+    }
+
+    public boolean hasSpaceForLoads() {
+        return space.usableBytes() >= getReserveBytes();
+    }
+
+    public boolean hasSpaceForRepair() {
+        return space.usableBytes() >= getReserveBytes() / 2;
+    }
+
+    public String describeSpace() {
+        return "usableBytes=%d, reserveBytes=%d, capacityBytes=%d"
+                .formatted(space.usableBytes(), getReserveBytes(), space.capacityBytes());
+    }
+
+    /// Measures the free space in a worker.
+    public CompletableFuture<Void> measureSpace() {
+        Disk disk = environment.disk();
+        return environment
+                .workers()
+                .submit(WorkClass.LOG_IO, () -> new Space(disk.getUsableBytes(), disk.getCapacityBytes()))
+                .thenAccept(this::updateSpace);
+    }
+
+    /// Starts a measurement, unless one is running.
+    public void refreshSpace() {
+        if (!measuring) {
+            measuring = true;
+            Futures.addCallback(measureSpace(), environment.scheduler(), _ -> measuring = false, failure -> {
+                measuring = false;
+                reportFailure("measure the free space", failure);
+            });
+        }
+    }
+
+    /// Counts a failed `operation`, and logs it unless another was logged recently.
+    public void reportFailure(String operation, CinderException failure) {
+        long nowNanos = environment.scheduler().getNanoTime();
+        if (failureCount++ == 0 || nowNanos - lastFailureLogNanos >= FAILURE_LOG_INTERVAL_NANOS) {
+            lastFailureLogNanos = nowNanos;
+            LOG.error("Cannot {}: failureCount={}, {}", operation, failureCount, describeSpace(), failure);
+        }
+    }
+
+    private void updateSpace(Space measured) {
+        boolean hadSpace = hasSpaceForLoads();
+        space = measured;
+        if (hadSpace != hasSpaceForLoads()) {
+            LOG.warn("{} new segments: {}", hadSpace ? "Refusing" : "Accepting", describeSpace());
+        }
+    }
+
+    private long getReserveBytes() {
+        return Math.min(MAX_RESERVE_BYTES, space.capacityBytes() / 100 * RESERVE_PERCENT);
+    }
+
+    private record Space(long usableBytes, long capacityBytes) {}
+}

@@ -1,0 +1,32 @@
+package io.cinder.storage.file;
+
+import java.time.Duration;
+
+/// Sizes and limits of a node's data files.
+///
+/// @param logFileBytes the size to which a log file is zero-filled
+/// @param logCacheBytes the newest log files stay in memory up to this size, which also bounds recycled files
+/// @param sharedFileBytes the size at which a shared file is sealed
+/// @param maxSharedSegmentBytes a larger segment gets its own file
+/// @param reclaimDelay how long after its last write a log file or a sparse shared file is emptied
+public record FileConfig(
+        int logFileBytes,
+        long logCacheBytes,
+        long sharedFileBytes,
+        int maxSharedSegmentBytes,
+        int maxOpenFileCount,
+        Duration reclaimDelay) {
+    public static final FileConfig DEFAULT = new FileConfig(
+            // About one second of pushes at the design rate, so changing files is rare and reclamation is prompt.
+            8 << 20,
+            // The unmerged segments of 32 hot tablets under 10 MB pushes take about 100 MB.
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
+            // 7,500 replicas of 100 KB then take 24 files.
+            32 << 20,
+            // From this size, creating and syncing a file costs under 5% of the merge that fills it.
+            2 << 20,
+            // A quarter of the common limit of 1,024 descriptors.
+            256,
+            // Longer than compaction takes to consume a hot tablet's segments, so those are never copied.
+            Duration.ofSeconds(4));
+}

@@ -1,0 +1,85 @@
+package io.cinder.storage.file;
+
+import io.cinder.storage.segment.SegmentOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Writes a sequence of segments: small ones to the shared file, and each large one to a file of its own.
+///
+/// One thread at a time may use it. Writes block, and [#close] does not. The segments stay pinned until then, so
+/// the caller first installs them; any that it has not installed are reclaimed. The next checkpoint makes them durable.
+public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
+    private static final int COPY_BUFFER_BYTES = 256 << 10;
+
+    private final DataDirectory directory;
+    private final SharedFileAppender sharedFileAppender;
+    private final int maxSharedSegmentBytes;
+    private final List<DataFile> pinnedFiles = new ArrayList<>();
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private @Nullable DataFile dedicatedFile;
+
+    SegmentFileWriter(DataDirectory directory, SharedFileAppender sharedFileAppender, int maxSharedSegmentBytes) {
+        this.directory = directory;
+        this.sharedFileAppender = sharedFileAppender;
+        this.maxSharedSegmentBytes = maxSharedSegmentBytes;
+    }
+
+    /// Appends `bytes` to the current segment.
+    @Override
+    public void write(ByteBuffer bytes) throws IOException {
+        long requiredBytes = (long) buffer.position() + bytes.remaining();
+        if (requiredBytes > maxSharedSegmentBytes) {
+            DataFile file = flushToDedicatedFile();
+            file.writeRange(file.getSizeBytes(), bytes);
+            return;
+        }
+        if (requiredBytes > buffer.capacity()) {
+            int capacity = Math.clamp(4L * buffer.capacity(), (int) requiredBytes, maxSharedSegmentBytes);
+            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+        }
+        buffer.put(bytes);
+    }
+
+    /// Ends the current segment. The next write starts another.
+    public StoredSegment finishSegment() throws IOException {
+        if (dedicatedFile != null) {
+            DataFile file = flushToDedicatedFile();
+            dedicatedFile = null;
+            // Syncing a large file here keeps checkpoints short.
+            file.sync();
+            return new StoredSegment(file, 0, file.getSizeBytes());
+        }
+        StoredSegment segment = sharedFileAppender.allocateSegment(buffer.position());
+        pinnedFiles.add(segment.file());
+        segment.file().writeRange(segment.fileOffset(), buffer.flip());
+        buffer.clear();
+        return segment;
+    }
+
+    /// Writes the bytes of `source` as one segment.
+    public StoredSegment copySegment(StoredSegment source) throws IOException {
+        for (long offset = 0; offset < source.sizeBytes(); offset += COPY_BUFFER_BYTES) {
+            write(source.readRange(offset, (int) Math.min(COPY_BUFFER_BYTES, source.sizeBytes() - offset)));
+        }
+        return finishSegment();
+    }
+
+    @Override
+    public void close() {
+        pinnedFiles.forEach(DataFile::unpin);
+        pinnedFiles.clear();
+    }
+
+    private DataFile flushToDedicatedFile() throws IOException {
+        if (dedicatedFile == null) {
+            dedicatedFile = directory.createFile(FileKind.SEGMENTS);
+            pinnedFiles.add(dedicatedFile);
+        }
+        dedicatedFile.writeRange(dedicatedFile.getSizeBytes(), buffer.flip());
+        buffer.clear();
+        return dedicatedFile;
+    }
+}

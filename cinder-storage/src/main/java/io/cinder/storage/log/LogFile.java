@@ -1,0 +1,6 @@
+package io.cinder.storage.log;
+
+import io.cinder.storage.file.DataFile;
+
+/// A pinned log file whose name and header are durable, so that an append needs only the fsync of its own bytes.
+record LogFile(DataFile file, long salt) {}

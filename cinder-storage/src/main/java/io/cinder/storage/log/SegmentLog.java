@@ -1,0 +1,215 @@
+package io.cinder.storage.log;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.storage.file.DataDirectory;
+import io.cinder.storage.file.DataFile;
+import io.cinder.storage.file.DiskMonitor;
+import io.cinder.storage.file.FileConfig;
+import io.cinder.storage.file.FileKind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Appends pending segments with group fsync. It belongs to the event loop.
+///
+/// One write runs at a time, and the appends that arrive meanwhile form the next. Records are assembled in a copy of
+/// the file in memory, from which queries and compaction then read the newest segments.
+public final class SegmentLog {
+    /// About a second of disk writes. A longer queue means that the disk has stalled, and other replicas should serve.
+    private static final long MAX_QUEUED_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    private final Environment environment;
+    private final DataDirectory directory;
+    private final DiskMonitor diskMonitor;
+    private final FileConfig config;
+    private final Consumer<LoggedSegment> onDurable;
+    private final LogFilePool pool;
+    private final Deque<Append> queue = new ArrayDeque<>();
+    private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
+    private long queuedBytes;
+    private boolean writing;
+    private @Nullable ActiveFile activeFile;
+    private LogPosition position = LogPosition.atStartOf(0);
+
+    /// @param onDurable receives each segment once it is durable, before its append completes
+    public SegmentLog(
+            Environment environment,
+            DataDirectory directory,
+            DiskMonitor diskMonitor,
+            FileConfig config,
+            Consumer<LoggedSegment> onDurable) {
+        this.environment = environment;
+        this.directory = directory;
+        this.diskMonitor = diskMonitor;
+        this.config = config;
+        this.onDurable = onDurable;
+        this.pool = new LogFilePool(environment, directory, config);
+    }
+
+    /// Returns the segments that were logged from `start` on, after making them durable. It blocks.
+    public static List<LoggedSegment> recoverSegments(DataDirectory directory, LogPosition start) throws IOException {
+        List<LoggedSegment> segments = new ArrayList<>();
+        for (DataFile file : directory.getFiles()) {
+            if (file.getKind() == FileKind.LOG && file.getNumber() >= start.fileNumber()) {
+                file.markUnsynced();
+                file.sync();
+                int startOffset = file.getNumber() == start.fileNumber() ? start.fileOffset() : LogFormat.HEADER_BYTES;
+                segments.addAll(LogFormat.readRecords(file, startOffset));
+            }
+        }
+        return segments;
+    }
+
+    /// Continues after all existing files, whose segments the caller has recovered.
+    public void start() {
+        position = LogPosition.atStartOf(directory.getNextFileNumber());
+        pool.prepareNextFile();
+    }
+
+    /// Returns the position after the last segment that was passed to `onDurable`.
+    public LogPosition getPosition() {
+        return position;
+    }
+
+    /// Completes when `segments` and those of all earlier appends are durable.
+    public CompletableFuture<Void> appendSegments(TransactionId transactionId, List<Prepare.PendingSegment> segments) {
+        if (segments.isEmpty() && !writing) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.OVERLOADED, "The segment log is behind by queuedBytes=%d".formatted(queuedBytes)));
+        }
+        var append =
+                new Append(transactionId, segments, LogFormat.computeRecordSize(segments), new CompletableFuture<>());
+        queue.add(append);
+        queuedBytes += append.sizeBytes();
+        if (!writing) {
+            writeNextBatch();
+        }
+        return append.result();
+    }
+
+    /// Takes back a log file that no checkpoint refers to, and returns false if the caller should delete it.
+    public boolean recycleFile(DataFile file) {
+        file.setCachedContents(null);
+        cachedFiles.remove(file);
+        return pool.offerFile(file);
+    }
+
+    public void releaseIdleFiles() {
+        pool.releaseIdleFiles();
+    }
+
+    private void writeNextBatch() {
+        writing = !queue.isEmpty();
+        if (!writing) {
+            return;
+        }
+        ActiveFile target = activeFile;
+        if (target == null || queue.getFirst().sizeBytes() > target.contents().remaining()) {
+            sealActiveFile();
+            Futures.addCallback(
+                    pool.takeFile(),
+                    environment.scheduler(),
+                    this::activateFile,
+                    failure -> failBatch(takeBatch(Long.MAX_VALUE), failure));
+            return;
+        }
+        List<Append> batch = takeBatch(target.contents().remaining());
+        Futures.addCallback(
+                environment.workers().submit(WorkClass.LOG_IO, () -> writeBatch(target, batch)),
+                environment.scheduler(),
+                segments -> completeBatch(target, batch, segments),
+                failure -> failBatch(batch, failure));
+    }
+
+    private List<Append> takeBatch(long maxBytes) {
+        List<Append> batch = new ArrayList<>();
+        long batchBytes = 0;
+        while (!queue.isEmpty() && batchBytes + queue.getFirst().sizeBytes() <= maxBytes) {
+            batchBytes += queue.getFirst().sizeBytes();
+            batch.add(queue.removeFirst());
+        }
+        queuedBytes -= batchBytes;
+        return batch;
+    }
+
+    private static List<LoggedSegment> writeBatch(ActiveFile target, List<Append> batch) throws IOException {
+        ByteBuffer contents = target.contents();
+        int startOffset = contents.position();
+        List<LoggedSegment> segments = new ArrayList<>();
+        for (Append append : batch) {
+            segments.addAll(
+                    LogFormat.encodeRecord(target.logFile(), append.transactionId(), append.segments(), contents));
+        }
+        DataFile file = target.logFile().file();
+        file.writeRange(startOffset, contents.slice(startOffset, contents.position() - startOffset));
+        file.sync();
+        return segments;
+    }
+
+    private void completeBatch(ActiveFile target, List<Append> batch, List<LoggedSegment> segments) {
+        position = new LogPosition(
+                target.logFile().file().getNumber(), target.contents().position());
+        segments.forEach(onDurable);
+        writeNextBatch();
+        batch.forEach(append -> append.result().complete(null));
+    }
+
+    private void failBatch(List<Append> batch, CinderException cause) {
+        diskMonitor.reportFailure("append to the segment log", cause);
+        var failure = new CinderException(
+                ErrorCode.DISK_FAILURE,
+                "Cannot append to the segment log (%s): %s".formatted(diskMonitor.describeSpace(), cause.getMessage()),
+                cause);
+        sealActiveFile();
+        writeNextBatch();
+        batch.forEach(append -> append.result().completeExceptionally(failure));
+    }
+
+    private void activateFile(LogFile logFile) {
+        // A record that exceeds the usual size gets a file to itself, which is not cached.
+        int sizeBytes = Math.max(
+                config.logFileBytes(), LogFormat.HEADER_BYTES + queue.getFirst().sizeBytes());
+        byte[] contents = new byte[sizeBytes];
+        activeFile = new ActiveFile(logFile, ByteBuffer.wrap(contents).position(LogFormat.HEADER_BYTES));
+        if (sizeBytes == config.logFileBytes()) {
+            logFile.file().setCachedContents(contents);
+            cachedFiles.add(logFile.file());
+        }
+        while ((long) cachedFiles.size() * config.logFileBytes() > config.logCacheBytes()) {
+            cachedFiles.removeFirst().setCachedContents(null);
+        }
+        writeNextBatch();
+    }
+
+    private void sealActiveFile() {
+        if (activeFile != null) {
+            activeFile.logFile().file().unpin();
+            activeFile = null;
+        }
+    }
+
+    private record Append(
+            TransactionId transactionId,
+            List<Prepare.PendingSegment> segments,
+            int sizeBytes,
+            CompletableFuture<Void> result) {}
+
+    /// @param contents the file's records, positioned at their end; the running write owns the position
+    private record ActiveFile(LogFile logFile, ByteBuffer contents) {}
+}

@@ -1,0 +1,112 @@
+package io.cinder.storage.publish;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.storage.checkpoint.DurableState;
+import io.cinder.storage.file.DiskMonitor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Sends heartbeats with changes to the set of gaps, and refreshes the node's metadata cache when the leader reports
+/// a change. It belongs to the event loop.
+public final class HeartbeatSender {
+    private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+    /// Short, so that a lost message delays the next heartbeat by less than the leader's liveness timeout.
+    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
+
+    private final NodeContext context;
+    private final DiskMonitor diskMonitor;
+    private final Consumer<CinderException> onFenced;
+    private long sequenceNumber;
+    /// The heartbeat whose gaps the leader is known to have, or 0.
+    private long acknowledgedSequenceNumber;
+    private Map<TabletId, Long> acknowledgedGaps = Map.of();
+    private boolean sending;
+    private long refreshedMetadataVersion = -1;
+    private boolean refreshingMetadata;
+
+    /// @param onFenced is called if a later incarnation of this node has registered
+    public HeartbeatSender(NodeContext context, DiskMonitor diskMonitor, Consumer<CinderException> onFenced) {
+        this.context = context;
+        this.diskMonitor = diskMonitor;
+        this.onFenced = onFenced;
+    }
+
+    /// Sends a heartbeat, unless the previous one is unanswered.
+    public void sendHeartbeat(long appliedIndex, DurableState durable, int maxSegmentCount) {
+        if (sending) {
+            return;
+        }
+        sending = true;
+        var heartbeat = new Heartbeat(
+                context.incarnation(),
+                ++sequenceNumber,
+                appliedIndex,
+                durable.logIndex(),
+                maxSegmentCount,
+                diskMonitor.getUsableBytes(),
+                diskMonitor.getCapacityBytes(),
+                createGapReport(durable.gaps()));
+        Futures.addCallback(
+                context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
+                context.environment().scheduler(),
+                response -> handleResponse(durable.gaps(), response),
+                this::handleFailure);
+    }
+
+    private Heartbeat.GapReport createGapReport(Map<TabletId, Long> gaps) {
+        Map<TabletId, Long> baseGaps = acknowledgedSequenceNumber == 0 ? Map.of() : acknowledgedGaps;
+        List<Heartbeat.ReplicaGap> changed = new ArrayList<>();
+        gaps.forEach((tabletId, contiguousVersion) -> {
+            if (!contiguousVersion.equals(baseGaps.get(tabletId))) {
+                changed.add(new Heartbeat.ReplicaGap(tabletId, contiguousVersion));
+            }
+        });
+        List<TabletId> closed = baseGaps.keySet().stream()
+                .filter(tabletId -> !gaps.containsKey(tabletId))
+                .toList();
+        return new Heartbeat.GapReport(acknowledgedSequenceNumber, changed, closed);
+    }
+
+    private void handleResponse(Map<TabletId, Long> reportedGaps, Heartbeat.Response response) {
+        sending = false;
+        acknowledgedSequenceNumber = response.needsAllGaps() ? 0 : sequenceNumber;
+        acknowledgedGaps = reportedGaps;
+        if (response.metadataVersion() != refreshedMetadataVersion && !refreshingMetadata) {
+            refreshMetadata(response.metadataVersion());
+        }
+    }
+
+    private void handleFailure(CinderException failure) {
+        sending = false;
+        // The leader may have applied the report, so no base for a further change is known.
+        acknowledgedSequenceNumber = 0;
+        if (failure.getCode() == ErrorCode.STALE_INCARNATION) {
+            onFenced.accept(failure);
+        } else {
+            LOG.debug("Heartbeat with sequenceNumber={} failed: {}", sequenceNumber, failure.getMessage());
+        }
+    }
+
+    private void refreshMetadata(long metadataVersion) {
+        refreshingMetadata = true;
+        Futures.addCallback(
+                context.metadata().takeSnapshot(List.of(), METADATA_TIMEOUT),
+                context.environment().scheduler(),
+                _ -> {
+                    refreshingMetadata = false;
+                    refreshedMetadataVersion = metadataVersion;
+                },
+                _ -> refreshingMetadata = false);
+    }
+}

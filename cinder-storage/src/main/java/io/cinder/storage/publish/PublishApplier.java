@@ -1,0 +1,53 @@
+package io.cinder.storage.publish;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadNodeAssignments;
+import io.cinder.protocol.publish.ReplicaAssignment;
+import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/// Applies publish events and assignments to the node's stores, on the event loop. Every step is idempotent.
+final class PublishApplier {
+    private final NodeId nodeId;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
+
+    PublishApplier(NodeId nodeId, LocalStorage storage) {
+        this.nodeId = nodeId;
+        this.replicas = storage.replicas();
+        this.pending = storage.pending();
+    }
+
+    void applyEvent(PublishEvent event) {
+        switch (event) {
+            case PublishEvent.TransactionCommitted commit ->
+                commit.bindings().forEach(binding -> pending.bindVersion(commit.transactionId(), binding));
+            case PublishEvent.ReplicasAssigned assigned -> {
+                replicas.updateTable(assigned.table());
+                assigned.assignments().forEach(assignment -> replicas.assignReplica(assignment, nodeId));
+            }
+            case PublishEvent.ReplicasRemoved removed -> replicas.removeReplicas(removed.tabletIds());
+            case PublishEvent.TableAltered altered -> replicas.updateTable(altered.table());
+        }
+    }
+
+    /// Replaces the set of replicas, and binds the pending parts of the retained commits.
+    void applyAssignments(ReadNodeAssignments.Response response) {
+        Set<TabletId> assignedTabletIds =
+                response.assignments().stream().map(ReplicaAssignment::tabletId).collect(Collectors.toSet());
+        replicas.removeReplicas(replicas.getReplicas().stream()
+                .map(Replica::getTabletId)
+                .filter(tabletId -> !assignedTabletIds.contains(tabletId))
+                .toList());
+        response.sharedVersions().forEach(replicas::discardVersionsAfter);
+        response.tables().forEach(replicas::updateTable);
+        response.assignments().forEach(assignment -> replicas.assignReplica(assignment, nodeId));
+        response.retainedCommits().forEach(this::applyEvent);
+    }
+}

@@ -1,0 +1,188 @@
+package io.cinder.storage.publish;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.publish.ReadNodeAssignments;
+import io.cinder.protocol.transport.Address;
+import io.cinder.storage.replica.LocalStorage;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Follows the committed log, from whichever coordinator answers first. It belongs to the event loop.
+///
+/// A *round* asks for the events after the applied index. It starts with the coordinator that won the previous round,
+/// adds the others if that one is silent, and ends with the first response that advances the index.
+public final class PublishSubscriber {
+    private static final Logger LOG = LoggerFactory.getLogger(PublishSubscriber.class);
+    /// Batches events when nothing waits for them. A waiting read skips the delay.
+    private static final Duration ROUND_DELAY = Duration.ofMillis(10);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+    /// A round asks every coordinator this often, so that one which answers promptly but lags is replaced.
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration ASSIGNMENTS_TIMEOUT = Duration.ofSeconds(10);
+
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final PublishApplier applier;
+    private final CompletableFuture<Void> firstSynchronization = new CompletableFuture<>();
+    /// The coordinators with an unanswered poll in the current round.
+    private final Set<Address> polledCoordinators = new HashSet<>();
+    private Phase phase = Phase.SYNCHRONIZING;
+    /// Increases with each change of phase, which makes the responses to earlier requests obsolete.
+    private long phaseNumber;
+    private Cancellable timer = () -> {};
+    private @Nullable Address preferredCoordinator;
+    private long lastProbeNanos;
+    private long appliedIndex;
+    private int dataEpoch;
+
+    private enum Phase {
+        SYNCHRONIZING,
+        POLLING,
+        BETWEEN_ROUNDS,
+        STOPPED
+    }
+
+    public PublishSubscriber(NodeContext context, LocalStorage storage) {
+        this.context = context;
+        this.scheduler = storage.getScheduler();
+        this.applier = new PublishApplier(context.incarnation().nodeId(), storage);
+    }
+
+    /// Completes once the node's assignments are applied. It retries until a leader answers.
+    ///
+    /// @param recoveredEpoch the cluster epoch of the versions on the disk
+    public CompletableFuture<Void> start(int recoveredEpoch) {
+        dataEpoch = recoveredEpoch;
+        if (phase != Phase.STOPPED) {
+            readAssignments();
+        }
+        return firstSynchronization;
+    }
+
+    public void stop() {
+        enterPhase(Phase.STOPPED);
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /// Starts the next round now, if none is running.
+    public void pollImmediately() {
+        if (phase == Phase.BETWEEN_ROUNDS) {
+            startRound();
+        }
+    }
+
+    /// Asks every coordinator that has no unanswered poll.
+    public void pollAllCoordinators() {
+        pollImmediately();
+        context.coordinator().getCoordinatorAddresses().forEach(this::pollCoordinator);
+    }
+
+    private void enterPhase(Phase nextPhase) {
+        timer.cancel();
+        polledCoordinators.clear();
+        phase = nextPhase;
+        phaseNumber++;
+    }
+
+    private void readAssignments() {
+        enterPhase(Phase.SYNCHRONIZING);
+        var request = new ReadNodeAssignments(context.incarnation().nodeId(), dataEpoch);
+        addPhaseCallback(
+                context.coordinator().call(request, ASSIGNMENTS_TIMEOUT),
+                response -> {
+                    applier.applyAssignments(response);
+                    appliedIndex = response.logIndex();
+                    dataEpoch = context.clusterEpoch();
+                    startRound();
+                    firstSynchronization.complete(null);
+                },
+                failure -> {
+                    LOG.warn("Cannot read the assignments of nodeId={}: {}", request.nodeId(), failure.getMessage());
+                    timer = scheduler.schedule(RETRY_DELAY, this::readAssignments);
+                });
+    }
+
+    private void startRound() {
+        enterPhase(Phase.POLLING);
+        scheduleHedge();
+        long nowNanos = scheduler.getNanoTime();
+        if (preferredCoordinator == null || nowNanos - lastProbeNanos >= PROBE_INTERVAL.toNanos()) {
+            lastProbeNanos = nowNanos;
+            pollAllCoordinators();
+        } else {
+            pollCoordinator(preferredCoordinator);
+        }
+    }
+
+    private void scheduleHedge() {
+        timer = scheduler.schedule(HEDGE_DELAY, () -> {
+            scheduleHedge();
+            pollAllCoordinators();
+        });
+    }
+
+    private void pollCoordinator(Address address) {
+        if (phase != Phase.POLLING || !polledCoordinators.add(address)) {
+            return;
+        }
+        var request =
+                new PollPublishes(context.incarnation().nodeId(), appliedIndex, MAX_POLL_WAIT, context.clusterEpoch());
+        addPhaseCallback(
+                context.rpc().call(address, request, POLL_TIMEOUT),
+                response -> {
+                    switch (response) {
+                        case PollPublishes.Events events -> applyEvents(address, events);
+                        case PollPublishes.Truncated _ -> readAssignments();
+                    }
+                },
+                _ -> polledCoordinators.remove(address));
+    }
+
+    private void applyEvents(Address source, PollPublishes.Events response) {
+        if (response.throughIndex() <= appliedIndex) {
+            polledCoordinators.remove(source);
+            return;
+        }
+        enterPhase(Phase.BETWEEN_ROUNDS);
+        response.events().forEach(applier::applyEvent);
+        appliedIndex = response.throughIndex();
+        preferredCoordinator = source;
+        timer = scheduler.schedule(ROUND_DELAY, this::startRound);
+    }
+
+    /// Runs a callback only if the phase has not changed meanwhile.
+    private <T> void addPhaseCallback(
+            CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<CinderException> onFailure) {
+        long expectedPhaseNumber = phaseNumber;
+        Futures.addCallback(
+                future,
+                scheduler,
+                result -> {
+                    if (phaseNumber == expectedPhaseNumber) {
+                        onSuccess.accept(result);
+                    }
+                },
+                failure -> {
+                    if (phaseNumber == expectedPhaseNumber) {
+                        onFailure.accept(failure);
+                    }
+                });
+    }
+}

@@ -1,0 +1,92 @@
+package io.cinder.storage.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.replica.FetchPendingSegments;
+import io.cinder.protocol.replica.PartId;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.storage.replica.LocalStorage;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Completes a pending part with segments that only its peers received. It belongs to the event loop.
+public final class PendingSegmentFetcher {
+    private final LocalStorage storage;
+    private final PeerClient peers;
+    private final int maxConcurrentCount;
+    private final Map<PartId, CompletableFuture<Void>> fetches = new HashMap<>();
+    private final Deque<Runnable> queuedFetches = new ArrayDeque<>();
+    private int runningCount;
+
+    public PendingSegmentFetcher(LocalStorage storage, PeerClient peers, RepairConfig config) {
+        this.storage = storage;
+        this.peers = peers;
+        this.maxConcurrentCount = config.maxConcurrentCount();
+    }
+
+    /// Completes when the part is whole and durable, or no source has more of it. Repeated calls share one fetch.
+    public CompletableFuture<Void> fetchPart(TransactionId transactionId, Prepare.Confirmation confirmation) {
+        var part = new PartId(transactionId, confirmation.manifest().tabletId());
+        CompletableFuture<Void> existing = fetches.get(part);
+        if (existing != null) {
+            return existing;
+        }
+        var result = new CompletableFuture<Void>();
+        fetches.put(part, result);
+        queuedFetches.add(() -> Futures.addCallback(
+                fetchMissingSegments(part, confirmation),
+                storage.getScheduler(),
+                _ -> finishFetch(part).complete(null),
+                failure -> finishFetch(part).completeExceptionally(failure)));
+        startQueuedFetch();
+        return result;
+    }
+
+    private void startQueuedFetch() {
+        if (runningCount < maxConcurrentCount && !queuedFetches.isEmpty()) {
+            runningCount++;
+            storage.getScheduler().execute(queuedFetches.removeFirst());
+        }
+    }
+
+    private CompletableFuture<Void> finishFetch(PartId part) {
+        runningCount--;
+        startQueuedFetch();
+        return requireNonNull(fetches.remove(part));
+    }
+
+    private CompletableFuture<Void> fetchMissingSegments(PartId part, Prepare.Confirmation confirmation) {
+        var missingIndexes = new BitSet();
+        missingIndexes.set(0, confirmation.manifest().segmentCount());
+        storage.pending().getSegments(part).forEach(segment -> missingIndexes.clear(segment.segmentIndex()));
+        return fetchSegments(part, missingIndexes, confirmation.sourceNodeIds());
+    }
+
+    private CompletableFuture<Void> fetchSegments(PartId part, BitSet segmentIndexes, List<NodeId> sourceNodeIds) {
+        if (segmentIndexes.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var request = new FetchPendingSegments(part, segmentIndexes);
+        return peers.callAnyPeer(
+                        sourceNodeIds, request, response -> !response.segments().isEmpty())
+                .thenCompose(response -> {
+                    if (response.isEmpty()) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    List<Prepare.PendingSegment> segments = response.get().segments();
+                    var remainingIndexes = (BitSet) segmentIndexes.clone();
+                    segments.forEach(segment -> remainingIndexes.clear(segment.segmentIndex()));
+                    return storage.log()
+                            .appendSegments(part.transactionId(), segments)
+                            .thenCompose(_ -> fetchSegments(part, remainingIndexes, sourceNodeIds));
+                });
+    }
+}

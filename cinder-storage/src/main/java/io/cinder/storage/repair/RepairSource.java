@@ -1,0 +1,112 @@
+package io.cinder.storage.repair;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.replica.FetchPendingSegments;
+import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.replica.ReadSegmentRange;
+import io.cinder.storage.compaction.MergerPool;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.log.LoggedSegment;
+import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.VersionSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// Answers the requests of peers for segments. It keeps no state between requests, and runs on the event loop.
+public final class RepairSource {
+    private final LocalStorage storage;
+    private final NodeIncarnation incarnation;
+    private final int epoch;
+    private final int maxMessageBytes;
+    private final MergerPool mergers;
+
+    public RepairSource(
+            LocalStorage storage, NodeIncarnation incarnation, int epoch, RepairConfig config, MergerPool mergers) {
+        this.storage = storage;
+        this.incarnation = incarnation;
+        this.epoch = epoch;
+        this.maxMessageBytes = config.maxMessageBytes();
+        this.mergers = mergers;
+    }
+
+    public CompletableFuture<FetchVersions.Response> fetchVersions(FetchVersions request) {
+        Replica replica = storage.replicas().findReplica(request.tabletId());
+        VersionSet versions = VersionSet.fromArray(request.versionRanges());
+        if (replica == null || request.epoch() != epoch) {
+            return CompletableFuture.completedFuture(new FetchVersions.Response(incarnation, List.of()));
+        }
+        List<Rowset> rowsets = replica.getRowsets().stream()
+                .filter(rowset -> !rowset.getVersions().intersect(versions).isEmpty())
+                .sorted(Comparator.comparingLong(rowset -> rowset.getVersions().getMinVersion()))
+                .toList();
+        var exporter = new RowsetExporter(storage.replicas().getSchema(replica), versions, maxMessageBytes, mergers);
+        return storage.readRowsets(
+                        request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND,
+                        rowsets,
+                        () -> new FetchVersions.Response(incarnation, exporter.exportRowsets(rowsets)))
+                .exceptionallyCompose(failure -> {
+                    storage.handleReadFailure("export", replica, rowsets, CinderException.from(failure));
+                    return CompletableFuture.failedFuture(failure);
+                });
+    }
+
+    public CompletableFuture<ReadSegmentRange.Response> readSegmentRange(ReadSegmentRange request) {
+        Optional<StoredSegment> found = Optional.ofNullable(storage.replicas().findReplica(request.tabletId())).stream()
+                .flatMap(replica -> replica.getRowsets().stream())
+                .flatMap(rowset -> rowset.getSegments().stream())
+                .filter(segment -> segment.getLocation().equals(request.location()))
+                .findFirst();
+        if (found.isEmpty() || !request.source().equals(incarnation)) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "No segment of tabletId=%s is at location=%s on nodeId=%s"
+                            .formatted(request.tabletId(), request.location(), incarnation.nodeId())));
+        }
+        StoredSegment segment = found.get();
+        int length = (int) Math.min(maxMessageBytes, segment.sizeBytes() - request.segmentOffset());
+        return storage.readSegments(
+                WorkClass.BACKGROUND,
+                List.of(segment),
+                () -> new ReadSegmentRange.Response(segment.readRange(request.segmentOffset(), length)));
+    }
+
+    public CompletableFuture<FetchPendingSegments.Response> fetchPendingSegments(FetchPendingSegments request) {
+        List<LoggedSegment> segments = new ArrayList<>();
+        long totalBytes = 0;
+        for (LoggedSegment segment : storage.pending().getSegments(request.part())) {
+            if (totalBytes < maxMessageBytes && request.segmentIndexes().get(segment.segmentIndex())) {
+                segments.add(segment);
+                totalBytes += segment.stored().sizeBytes();
+            }
+        }
+        return storage.readSegments(
+                WorkClass.LOAD,
+                segments.stream().map(LoggedSegment::stored).toList(),
+                () -> new FetchPendingSegments.Response(
+                        segments.stream().map(this::readPendingSegment).toList()));
+    }
+
+    /// Verifies the bytes, because the peer will acknowledge them as a durable copy.
+    private Prepare.PendingSegment readPendingSegment(LoggedSegment segment) {
+        try {
+            ByteBuffer bytes = RowsetExporter.readVerifiedBytes(segment.stored());
+            return new Prepare.PendingSegment(
+                    segment.part().tabletId(), segment.segmentIndex(), segment.rowCount(), bytes);
+        } catch (CinderException failure) {
+            if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                storage.getScheduler().execute(() -> storage.pending().removeCorruptSegment(segment));
+            }
+            throw failure;
+        }
+    }
+}

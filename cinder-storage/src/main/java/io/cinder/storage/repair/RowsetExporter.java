@@ -1,0 +1,114 @@
+package io.cinder.storage.repair;
+
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.replica.FetchVersions.InlineSegment;
+import io.cinder.protocol.replica.FetchVersions.RemoteRowset;
+import io.cinder.protocol.replica.FetchVersions.RemoteSegment;
+import io.cinder.storage.compaction.MergerPool;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.segment.SegmentVersion;
+import io.cinder.storage.segment.VersionSet;
+import java.io.IOException;
+import java.nio.BufferOverflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Builds one response to [FetchVersions] within the message size. It blocks, and is used once.
+///
+/// A rowset is sent unchanged, which costs no row work, unless the peer lacks only a small part of it. Every byte is
+/// verified first, so that the source, and not its peer, finds corruption.
+final class RowsetExporter {
+    /// Bounds the segments that one response adds to the peer's compaction debt.
+    private static final int MAX_ROWSET_COUNT = 48;
+    /// Rewriting a row costs several times as much CPU as sending it unchanged.
+    private static final double MAX_EXTRACTED_ROW_FRACTION = 0.125;
+
+    private final TableSchema schema;
+    private final VersionSet requestedVersions;
+
+    private final MergerPool mergers;
+    private final List<RemoteRowset> exported = new ArrayList<>();
+    private long remainingBytes;
+
+    RowsetExporter(TableSchema schema, VersionSet requestedVersions, int maxMessageBytes, MergerPool mergers) {
+        this.schema = schema;
+        this.requestedVersions = requestedVersions;
+
+        this.mergers = mergers;
+        this.remainingBytes = maxMessageBytes;
+    }
+
+    static ByteBuffer readVerifiedBytes(StoredSegment segment) {
+        ByteBuffer bytes = segment.readAllBytes();
+        Segment.open(SegmentSource.of(bytes.duplicate())).verifyChecksums();
+        return bytes;
+    }
+
+    /// Exports at least the first of `rowsets`.
+    List<RemoteRowset> exportRowsets(List<Rowset> rowsets) throws IOException {
+        for (Rowset rowset : rowsets) {
+            boolean fits = rowset.getSizeBytes() <= remainingBytes;
+            if (exported.size() == MAX_ROWSET_COUNT || (!fits && !exported.isEmpty())) {
+                break;
+            }
+            if (!extractRequestedVersions(rowset)) {
+                exportWholeRowset(rowset, fits);
+            }
+        }
+        return exported;
+    }
+
+    private void exportWholeRowset(Rowset rowset, boolean inline) {
+        if (!inline) {
+            rowset.verifyChecksums();
+        }
+        List<RemoteSegment> segments = new ArrayList<>();
+        for (StoredSegment segment : rowset.getSegments()) {
+            segments.add(inline ? new InlineSegment(readVerifiedBytes(segment)) : segment.getLocation());
+        }
+        exported.add(new RemoteRowset(rowset.getVersions().toArray(), rowset.getLoadTransactionId(), segments));
+        remainingBytes -= rowset.getSizeBytes();
+    }
+
+    /// Exports only the requested rows if they are a small part of `rowset` and fit. Otherwise it returns false.
+    private boolean extractRequestedVersions(Rowset rowset) throws IOException {
+        VersionSet versions = rowset.getVersions().intersect(requestedVersions);
+        if (versions.equals(rowset.getVersions())) {
+            return false;
+        }
+        double rowFraction = computeRequestedRowFraction(rowset);
+        if (rowFraction > MAX_EXTRACTED_ROW_FRACTION || rowFraction * rowset.getSizeBytes() > remainingBytes) {
+            return false;
+        }
+        List<SegmentSelection> inputs = rowset.openSegments().stream()
+                .map(selection -> new SegmentSelection(selection.segment(), versions))
+                .toList();
+        ByteBuffer output = ByteBuffer.allocate((int) remainingBytes);
+        try {
+            mergers.mergeSegments(schema, inputs, output::put);
+        } catch (BufferOverflowException _) {
+            // The requested rows are wider than the rowset's mean.
+            return false;
+        }
+        ByteBuffer bytes =
+                ByteBuffer.allocate(output.position()).put(output.flip()).flip();
+        exported.add(new RemoteRowset(versions.toArray(), null, List.of(new InlineSegment(bytes))));
+        remainingBytes -= bytes.remaining();
+        return true;
+    }
+
+    private double computeRequestedRowFraction(Rowset rowset) {
+        long totalRowCount = 0;
+        long requestedRowCount = 0;
+        for (SegmentVersion entry : rowset.readVersions()) {
+            totalRowCount += entry.rowCount();
+            requestedRowCount += requestedVersions.contains(entry.version()) ? entry.rowCount() : 0;
+        }
+        return (double) requestedRowCount / totalRowCount;
+    }
+}

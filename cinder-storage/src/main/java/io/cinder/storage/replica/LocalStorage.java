@@ -1,0 +1,90 @@
+package io.cinder.storage.replica;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.storage.file.DataDirectory;
+import io.cinder.storage.file.DiskMonitor;
+import io.cinder.storage.file.FileConfig;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.log.SegmentLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/// The state that a node's storage components share.
+public record LocalStorage(
+        Environment environment,
+        DataDirectory directory,
+        DiskMonitor diskMonitor,
+        SegmentLog log,
+        ReplicaStore replicas,
+        PendingStore pending) {
+    /// Returns empty state. It does not touch the disk.
+    public static LocalStorage create(Environment environment, FileConfig config) {
+        var directory = new DataDirectory(environment, config);
+        var diskMonitor = new DiskMonitor(environment);
+        var replicas = new ReplicaStore();
+        var pending = new PendingStore(environment.scheduler(), replicas);
+        var log = new SegmentLog(environment, directory, diskMonitor, config, pending::addSegment);
+        return new LocalStorage(environment, directory, diskMonitor, log, replicas, pending);
+    }
+
+    public Scheduler getScheduler() {
+        return environment.scheduler();
+    }
+
+    /// Runs `task` in a worker, and keeps `segments`, which must be live or pinned now, readable until it ends.
+    public <T> CompletableFuture<T> readSegments(WorkClass workClass, List<StoredSegment> segments, Callable<T> task) {
+        segments.forEach(StoredSegment::pin);
+        return environment.workers().submit(workClass, () -> {
+            try {
+                return task.call();
+            } finally {
+                segments.forEach(StoredSegment::unpin);
+            }
+        });
+    }
+
+    /// Like [#readSegments], for all segments of `rowsets`.
+    public <T> CompletableFuture<T> readRowsets(WorkClass workClass, List<Rowset> rowsets, Callable<T> task) {
+        List<StoredSegment> segments = new ArrayList<>();
+        rowsets.forEach(rowset -> segments.addAll(rowset.getSegments()));
+        return readSegments(workClass, segments, task);
+    }
+
+    /// Verifies the checksums of an installed rowset in a worker, and masks it if they do not match.
+    ///
+    /// @param onFinished runs afterwards, whatever the outcome
+    public void verifyRowset(Replica replica, Rowset rowset, Runnable onFinished) {
+        CompletableFuture<Rowset> verification = readRowsets(WorkClass.BACKGROUND, List.of(rowset), () -> {
+            rowset.verifyChecksums();
+            return rowset;
+        });
+        Futures.addCallback(verification, getScheduler(), _ -> onFinished.run(), failure -> {
+            if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                replicas.maskCorruptRowset(replica, rowset);
+            } else {
+                diskMonitor.reportFailure("verify tabletId=" + replica.getTabletId(), failure);
+            }
+            onFinished.run();
+        });
+    }
+
+    /// Handles the failure of an `operation` that read `rowsets`: it finds and masks the corrupt ones.
+    public void handleReadFailure(String operation, Replica replica, List<Rowset> rowsets, CinderException failure) {
+        if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+            diskMonitor.reportFailure(operation + " tabletId=" + replica.getTabletId(), failure);
+            return;
+        }
+        for (Rowset rowset : rowsets) {
+            if (replica.containsRowset(rowset)) {
+                verifyRowset(replica, rowset, () -> {});
+            }
+        }
+    }
+}

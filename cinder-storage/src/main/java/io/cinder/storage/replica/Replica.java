@@ -1,0 +1,174 @@
+package io.cinder.storage.replica;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.publish.VersionBinding;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.segment.VersionSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// This node's copy of one tablet: rowsets with disjoint versions. It belongs to the event loop.
+///
+/// It changes only through [ReplicaStore].
+public final class Replica {
+    /// Bounds memory while a replica cannot catch up. An older version needs no record, because repair fetches it.
+    private static final int MAX_AWAITED_PART_COUNT = 256;
+
+    private final TabletId tabletId;
+    private final TableId tableId;
+    private final Set<Rowset> rowsets = new LinkedHashSet<>();
+    private final LinkedHashMap<TransactionId, VersionBinding> awaitedParts = new LinkedHashMap<>();
+    private @Nullable List<Rowset> cachedRowsetList;
+    private VersionSet heldVersions = VersionSet.EMPTY;
+    private List<NodeId> peerNodeIds = List.of();
+    private long publishedVersion;
+    private int segmentCount;
+    private boolean removed;
+
+    Replica(TabletId tabletId, TableId tableId) {
+        this.tabletId = tabletId;
+        this.tableId = tableId;
+    }
+
+    public TabletId getTabletId() {
+        return tabletId;
+    }
+
+    public TableId getTableId() {
+        return tableId;
+    }
+
+    /// Returns an immutable list.
+    public List<Rowset> getRowsets() {
+        if (cachedRowsetList == null) {
+            cachedRowsetList = List.copyOf(rowsets);
+        }
+        return cachedRowsetList;
+    }
+
+    public boolean containsRowset(Rowset rowset) {
+        return rowsets.contains(rowset);
+    }
+
+    public int getSegmentCount() {
+        return segmentCount;
+    }
+
+    /// Returns the other nodes that hold the tablet.
+    public List<NodeId> getPeerNodeIds() {
+        return peerNodeIds;
+    }
+
+    /// Returns the highest version that this node knows to be committed.
+    public long getPublishedVersion() {
+        return publishedVersion;
+    }
+
+    /// Returns the highest version that can be read: the replica holds every version from 1 to it.
+    public long getContiguousVersion() {
+        return heldVersions.getContiguousVersion();
+    }
+
+    public boolean hasGap() {
+        return !removed && getContiguousVersion() < publishedVersion;
+    }
+
+    /// Returns the versions from 1 to `lastVersion` that the replica lacks.
+    public VersionSet getMissingVersions(long lastVersion) {
+        return VersionSet.ofRange(1, lastVersion).subtract(heldVersions);
+    }
+
+    public boolean isRemoved() {
+        return removed;
+    }
+
+    /// Returns the commit record of a recent transaction whose version is missing.
+    public @Nullable VersionBinding findAwaitedPart(TransactionId transactionId) {
+        return awaitedParts.get(transactionId);
+    }
+
+    boolean holdsVersion(long version) {
+        return heldVersions.contains(version);
+    }
+
+    void setPeerNodeIds(List<NodeId> nodeIds) {
+        peerNodeIds = nodeIds;
+    }
+
+    void advancePublishedVersion(long version) {
+        publishedVersion = Math.max(publishedVersion, version);
+    }
+
+    void awaitPart(TransactionId transactionId, VersionBinding binding) {
+        awaitedParts.put(transactionId, binding);
+        if (awaitedParts.size() > MAX_AWAITED_PART_COUNT) {
+            awaitedParts.pollFirstEntry();
+        }
+    }
+
+    /// See [ReplicaStore#installRowset].
+    void installRowset(Rowset rowset) {
+        VersionSet versions = rowset.getVersions();
+        if (versions.intersect(heldVersions).isEmpty()) {
+            addRowset(rowset);
+            return;
+        }
+        for (Rowset existing : getRowsets()) {
+            if (existing.getVersions().subtract(versions).isEmpty()) {
+                removeRowset(existing);
+            }
+        }
+        VersionSet visibleVersions = versions.subtract(heldVersions);
+        if (!visibleVersions.isEmpty()) {
+            addRowset(rowset.withVersions(visibleVersions));
+        }
+    }
+
+    void removeRowset(Rowset rowset) {
+        checkState(
+                rowsets.remove(rowset),
+                "Unknown rowset with versions=%s in tabletId=%s",
+                rowset.getVersions(),
+                tabletId);
+        rowset.getSegments().forEach(StoredSegment::markDead);
+        heldVersions = heldVersions.subtract(rowset.getVersions());
+        segmentCount -= rowset.getSegmentCount();
+        cachedRowsetList = null;
+    }
+
+    void discardVersionsAfter(long lastVersion) {
+        for (Rowset rowset : getRowsets()) {
+            removeRowset(rowset);
+            VersionSet remainingVersions = rowset.getVersions().intersect(VersionSet.ofRange(1, lastVersion));
+            if (!remainingVersions.isEmpty()) {
+                addRowset(rowset.withVersions(remainingVersions));
+            }
+        }
+        publishedVersion = Math.min(publishedVersion, lastVersion);
+    }
+
+    void markRemoved() {
+        discardVersionsAfter(0);
+        removed = true;
+    }
+
+    private void addRowset(Rowset rowset) {
+        rowsets.add(rowset);
+        rowset.getSegments().forEach(StoredSegment::markLive);
+        heldVersions = heldVersions.union(rowset.getVersions());
+        segmentCount += rowset.getSegmentCount();
+        cachedRowsetList = null;
+        advancePublishedVersion(rowset.getVersions().getMaxVersion());
+        if (!awaitedParts.isEmpty()) {
+            awaitedParts.values().removeIf(binding -> rowset.getVersions().contains(binding.version()));
+        }
+    }
+}

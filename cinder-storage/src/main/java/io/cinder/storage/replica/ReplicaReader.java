@@ -1,0 +1,13 @@
+package io.cinder.storage.replica;
+
+import io.cinder.core.id.TabletId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/// Opens snapshots of this node's replicas. All calls and completions are on the event loop.
+public interface ReplicaReader {
+    /// Waits until the replica holds versions 1 to `version`, and fetches any that it lacks.
+    ///
+    /// After `timeout`, the result fails with `REPLICA_NOT_FOUND` or `VERSION_NOT_AVAILABLE`.
+    CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout);
+}

@@ -1,0 +1,144 @@
+package io.cinder.storage.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Opens snapshots, and holds a read until its replica has caught up. It belongs to the event loop.
+public final class SnapshotReader implements ReplicaReader {
+    /// A publish or a prepare that is in flight arrives within this time. Later attempts back off from it.
+    private static final Duration FIRST_CATCH_UP_DELAY = Duration.ofMillis(4);
+    private static final Duration MAX_CATCH_UP_DELAY = Duration.ofMillis(128);
+
+    private final LocalStorage storage;
+    private final NodeId nodeId;
+    private final CatchUp catchUp;
+    private final Map<TabletId, List<WaitingRead>> waitingReads = new LinkedHashMap<>();
+    private boolean serving;
+
+    /// The ways in which a waiting read speeds up its replica.
+    public interface CatchUp {
+        /// Asks for new publish events without the usual delay.
+        void pollPublishes();
+
+        /// Asks every source for whatever the replica of `tabletId` lacks of versions 1 to `version`.
+        void fetchVersions(TabletId tabletId, long version);
+    }
+
+    public SnapshotReader(LocalStorage storage, NodeId nodeId, CatchUp catchUp) {
+        this.storage = storage;
+        this.nodeId = nodeId;
+        this.catchUp = catchUp;
+        storage.replicas().addListener(this::resumeReads);
+    }
+
+    /// Starts or stops answering. Recovered rowsets are not served until the coordinator has confirmed their epoch.
+    public void setServing(boolean serving) {
+        this.serving = serving;
+        storage.replicas().getReplicas().forEach(this::resumeReads);
+    }
+
+    @Override
+    public CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
+        Replica replica = storage.replicas().findReplica(tabletId);
+        if (replica != null && canRead(replica, version)) {
+            return CompletableFuture.completedFuture(new PinnedSnapshot(storage, replica, version));
+        }
+        var read = new WaitingRead(tabletId, version, storage.getScheduler().getNanoTime() + timeout.toNanos());
+        waitingReads.computeIfAbsent(tabletId, _ -> new ArrayList<>()).add(read);
+        scheduleCatchUp(read, FIRST_CATCH_UP_DELAY.toNanos());
+        catchUp.pollPublishes();
+        return read.result;
+    }
+
+    private boolean canRead(Replica replica, long version) {
+        return serving && !replica.isRemoved() && replica.getContiguousVersion() >= version;
+    }
+
+    private void scheduleCatchUp(WaitingRead read, long delayNanos) {
+        Scheduler scheduler = storage.getScheduler();
+        long remainingNanos = read.deadlineNanos - scheduler.getNanoTime();
+        if (remainingNanos <= delayNanos) {
+            read.timer = scheduler.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> failRead(read));
+            return;
+        }
+        read.timer = scheduler.schedule(Duration.ofNanos(delayNanos), () -> {
+            scheduleCatchUp(read, Math.min(2 * delayNanos, MAX_CATCH_UP_DELAY.toNanos()));
+            if (serving) {
+                catchUp.fetchVersions(read.tabletId, read.version);
+            }
+        });
+    }
+
+    private void resumeReads(Replica replica) {
+        List<WaitingRead> reads = waitingReads.get(replica.getTabletId());
+        if (reads == null) {
+            return;
+        }
+        for (WaitingRead read : List.copyOf(reads)) {
+            if (canRead(replica, read.version)) {
+                removeRead(read);
+                var snapshot = new PinnedSnapshot(storage, replica, read.version);
+                // The caller continues in a task of its own, and not in the middle of a change to the store.
+                storage.getScheduler().execute(() -> {
+                    if (!read.result.complete(snapshot)) {
+                        snapshot.close();
+                    }
+                });
+            }
+        }
+    }
+
+    private void failRead(WaitingRead read) {
+        removeRead(read);
+        Replica replica = storage.replicas().findReplica(read.tabletId);
+        String prefix = "Cannot read tabletId=%s on nodeId=%s: ".formatted(read.tabletId, nodeId);
+        CinderException failure;
+        if (!serving) {
+            failure = new CinderException(ErrorCode.VERSION_NOT_AVAILABLE, prefix + "the node is starting or stopping");
+        } else if (replica == null) {
+            failure = new CinderException(ErrorCode.REPLICA_NOT_FOUND, prefix + "the node has no replica");
+        } else {
+            failure = new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    prefix
+                            + "requestedVersion=%d exceeds contiguousVersion=%d"
+                                    .formatted(read.version, replica.getContiguousVersion()));
+        }
+        read.result.completeExceptionally(failure);
+    }
+
+    private void removeRead(WaitingRead read) {
+        read.timer.cancel();
+        List<WaitingRead> reads = requireNonNull(waitingReads.get(read.tabletId));
+        reads.remove(read);
+        if (reads.isEmpty()) {
+            waitingReads.remove(read.tabletId);
+        }
+    }
+
+    private static final class WaitingRead {
+        final TabletId tabletId;
+        final long version;
+        final long deadlineNanos;
+        final CompletableFuture<TabletSnapshot> result = new CompletableFuture<>();
+        Cancellable timer = () -> {};
+
+        WaitingRead(TabletId tabletId, long version, long deadlineNanos) {
+            this.tabletId = tabletId;
+            this.version = version;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+}
