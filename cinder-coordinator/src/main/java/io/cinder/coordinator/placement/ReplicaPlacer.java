@@ -31,6 +31,9 @@ public final class ReplicaPlacer {
     /// A new, empty node gets at most twice its share, or it would become the bottleneck of every load.
     private static final int MAX_WEIGHT = 2 * MEAN_WEIGHT;
 
+    /// Breaks ties in a scattered order, because the nodes of one rack tend to have consecutive IDs.
+    private static final int FIBONACCI_HASH_MULTIPLIER = 0x9E3779B9;
+
     private enum Health {
         USABLE,
         ALMOST_FULL,
@@ -47,7 +50,7 @@ public final class ReplicaPlacer {
     private final NavigableSet<Candidate> candidates = new TreeSet<>(Comparator.comparing(Candidate::health)
             .thenComparingDouble(candidate -> (double) candidate.partitionReplicaCount() / candidate.weight())
             .thenComparingDouble(candidate -> (candidate.totalReplicaCount() + 1.0) / candidate.weight())
-            .thenComparing(Candidate::nodeId));
+            .thenComparingInt(candidate -> candidate.nodeId().value() * FIBONACCI_HASH_MULTIPLIER));
     private final Map<NodeId, String> racks = new HashMap<>();
     private final Set<String> usableRacks = new HashSet<>();
 

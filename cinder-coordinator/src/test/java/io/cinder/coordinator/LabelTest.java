@@ -1,0 +1,106 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.GetTransaction;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.ListTransactions;
+import io.cinder.protocol.transaction.TransactionRecord;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LabelTest {
+    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
+    private final TableDescriptor table = cluster.createTable("sales", 2);
+
+    @Test
+    void deduplicatesAfterFullRecordHasExpired() {
+        CommitTransaction commit = cluster.commitLoad(table, "batch", 0);
+        cluster.advanceSeconds(65);
+        cluster.group.electReloadedLeader();
+
+        assertThat(cluster.call(new GetTransaction(commit.transactionId())).transaction())
+                .isNull();
+        assertThat(cluster.group.getLeader().countRecords(KeyValueStore.Keyspace.HISTORY))
+                .isZero();
+        CommittedLoad load =
+                ((BeginTransaction.LabelCommitted) cluster.call(cluster.createBegin(table, "batch"))).load();
+        assertThat(load)
+                .isEqualTo(new CommittedLoad(
+                        commit.transactionId(),
+                        table.id(),
+                        CoordinatorFixture.FINGERPRINT,
+                        load.commitIndex(),
+                        2,
+                        false));
+    }
+
+    @Test
+    void sharesLabelsBetweenTablesOfOneDatabase() {
+        cluster.commitLoad(table, "batch", 0);
+        TableDescriptor other = cluster.createTable("returns", 1);
+        assertThat(cluster.call(cluster.createBegin(other, "batch")))
+                .isInstanceOfSatisfying(
+                        BeginTransaction.LabelCommitted.class,
+                        answer -> assertThat(answer.load().tableId()).isEqualTo(table.id()));
+    }
+
+    @Test
+    void freesAndDeletesLabelsWhenTableIsDropped() {
+        for (int index = 0; index < 600; index++) {
+            cluster.commitLoad(table, "batch-" + index, 0);
+        }
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, false));
+        assertThat(cluster.readLabel(table, "batch-1").state()).isEqualTo(LabelState.UNKNOWN);
+
+        cluster.commitLoad(cluster.createTable("sales", 1), "batch-1", 0);
+        cluster.advanceSeconds(2);
+        assertThat(cluster.group.getLeader().countRecords(KeyValueStore.Keyspace.LABELS))
+                .isOne();
+        assertThat(cluster.readLabel(table, "batch-1").state()).isEqualTo(LabelState.VISIBLE);
+    }
+
+    @Test
+    void expiresLabelsOnlyOfTableWithRetention() {
+        TableDescriptor shortLived = cluster.createTable(
+                CoordinatorFixture.defineTable("clicks", 1, Map.of(TableDefinition.LABEL_RETENTION_PROPERTY, "10")));
+        cluster.commitLoad(shortLived, "click-batch", 0);
+        cluster.commitLoad(table, "sales-batch", 0);
+        cluster.advanceSeconds(9);
+        assertThat(cluster.readLabel(table, "click-batch").state()).isEqualTo(LabelState.VISIBLE);
+        cluster.advanceSeconds(4);
+        assertThat(cluster.readLabel(table, "click-batch").state()).isEqualTo(LabelState.UNKNOWN);
+        assertThat(cluster.readLabel(table, "sales-batch").state()).isEqualTo(LabelState.VISIBLE);
+    }
+
+    @Test
+    void listsRunningAndClosedAttemptsByPrefix() {
+        TransactionId running = cluster.prepareLoad(table, "store-1-b", 0).transactionId();
+        TransactionId loser = cluster.prepareLoad(table, "store-1-a", 0).transactionId();
+        TransactionId winner = cluster.commitLoad(table, "store-1-a", 0).transactionId();
+        cluster.commitLoad(table, "store-2-a", 0);
+
+        List<TransactionRecord> records = cluster.call(new ListTransactions(table.databaseId(), "store-1", 10))
+                .transactions();
+        assertThat(records).extracting(TransactionRecord::id).containsExactly(loser, winner, running);
+        assertThat(records)
+                .extracting(TransactionRecord::status)
+                .hasExactlyElementsOfTypes(
+                        TransactionRecord.Aborted.class,
+                        TransactionRecord.Committed.class,
+                        TransactionRecord.Running.class);
+        assertThat(cluster.call(new ListTransactions(table.databaseId(), "", 2)).transactions())
+                .isEqualTo(records.subList(0, 2));
+        assertThat(cluster.call(new GetTransaction(winner)).transaction()).isEqualTo(records.get(1));
+        assertThat(cluster.readLabel(table, "store-1").state()).isEqualTo(LabelState.UNKNOWN);
+    }
+}

@@ -1,0 +1,99 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.ddl.DropPartition;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReplicaAssignment;
+import io.cinder.protocol.publish.ResolvePendingParts;
+import io.cinder.protocol.publish.VersionBinding;
+import io.cinder.protocol.replica.PartId;
+import io.cinder.protocol.transaction.CommitTransaction;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PublishTest {
+    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
+    private final TableDescriptor table = cluster.createTable("sales", 1);
+    private final ScriptedNode node = cluster.nodes.getFirst();
+
+    @Test
+    void answersWaitingPollOnFollowerWhenLoadCommits() {
+        CommitTransaction commit = cluster.prepareLoad(table, "batch", 0);
+        var poll = node.pollFollower(cluster.group.getLastIndex());
+        cluster.advanceSeconds(1);
+        assertThat(poll).isNotDone();
+
+        long commitIndex = ((CommitTransaction.Committed) cluster.call(commit)).commitIndex();
+        assertThat(cluster.simulation.await(poll, Duration.ofMillis(10)))
+                .isEqualTo(new PollPublishes.Events(commitIndex, List.of(createEvent(commit, 1))));
+    }
+
+    @Test
+    void answersTruncatedWhenEventsWereEvictedOrStateWasReloaded() {
+        long startIndex = cluster.group.getLastIndex();
+        for (int index = 0; index < 200; index++) {
+            cluster.commitLoad(table, null, 0);
+        }
+        long recentIndex = cluster.group.getLastIndex() - 5;
+        assertThat(cluster.simulation.await(node.pollFollower(startIndex))).isEqualTo(new PollPublishes.Truncated());
+        assertThat(cluster.simulation.await(node.pollFollower(recentIndex))).isInstanceOf(PollPublishes.Events.class);
+
+        cluster.group.members.getLast().stateMachine().reloadState();
+        assertThat(cluster.simulation.await(node.pollFollower(recentIndex))).isEqualTo(new PollPublishes.Truncated());
+    }
+
+    @Test
+    void retainsBindingThroughFailoverUntilMajorityHasBoundIt() {
+        CommitTransaction commit = cluster.prepareLoad(table, "batch", 0);
+        cluster.nodes.get(1).maxReportedIndex = cluster.group.getLastIndex();
+        cluster.nodes.get(2).gaps.put(commit.tablets().getFirst().tabletId(), 0L);
+        cluster.call(commit);
+        cluster.group.electReloadedLeader();
+        cluster.advanceSeconds(70);
+        assertThat(node.readAssignments().retainedCommits()).containsExactly(createEvent(commit, 1));
+
+        cluster.nodes.get(2).gaps.clear();
+        cluster.advanceSeconds(1);
+        assertThat(node.readAssignments().retainedCommits()).isEmpty();
+        cluster.group.electReloadedLeader();
+        assertThat(node.readAssignments().assignments())
+                .extracting(ReplicaAssignment::version)
+                .containsExactly(1L);
+    }
+
+    @Test
+    void releasesBindingWhenItsPartitionIsRemoved() {
+        cluster.nodes.forEach(each -> each.maxReportedIndex = 0);
+        cluster.commitLoad(table, null, 0);
+        cluster.call(new DropPartition(cluster.createRequestId(), "retail", "sales", 0, false, false));
+        cluster.advanceSeconds(65);
+        assertThat(cluster.group.getLeader().countRecords(KeyValueStore.Keyspace.HISTORY))
+                .isZero();
+    }
+
+    @Test
+    void reportsPendingPartClosedOnlyWhenItsTransactionIsClosed() {
+        CommitTransaction committed = cluster.commitLoad(table, "committed", 0);
+        TabletId tabletId = committed.tablets().getFirst().tabletId();
+        var committedPart = new PartId(committed.transactionId(), tabletId);
+        var openPart = new PartId(cluster.prepareLoad(table, "open", 0).transactionId(), tabletId);
+        var unallocatedPart = new PartId(new TransactionId(99), tabletId);
+
+        assertThat(cluster.call(new ResolvePendingParts(List.of(committedPart, openPart, unallocatedPart)))
+                        .closedParts())
+                .containsExactly(new ResolvePendingParts.ClosedPart(committedPart, 1));
+    }
+
+    private static PublishEvent.TransactionCommitted createEvent(CommitTransaction commit, long version) {
+        return new PublishEvent.TransactionCommitted(
+                commit.transactionId(),
+                List.of(new VersionBinding(commit.tablets().getFirst(), version)));
+    }
+}

@@ -1,0 +1,116 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.id.ReplicaId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.transaction.CommitTransaction;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicaMoveTest {
+    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
+    private final ScriptedNode lost = cluster.nodes.getLast();
+
+    @Test
+    void createsPartitionWhileOneOfThreeNodesIsDead() {
+        lost.silent = true;
+        cluster.advanceSeconds(20);
+        CommitTransaction commit = cluster.prepareLoad(cluster.createTable("sales", 2), "batch", 0);
+        assertThat(cluster.call(CoordinatorFixture.acknowledgeBy(commit, cluster.nodes.subList(0, 2))))
+                .isInstanceOf(CommitTransaction.Committed.class);
+        assertThat(lost.readAssignments().assignments()).hasSize(2);
+    }
+
+    @Test
+    void swapsAfterCatchUpAndKeepsOldReplicaUntilAllMembersHoldItsVersions() {
+        TableDescriptor table = cluster.createTable("sales", 1);
+        TabletId tabletId =
+                cluster.commitLoad(table, "first", 0).tablets().getFirst().tabletId();
+        ScriptedNode spare = addNode();
+        spare.gaps.put(tabletId, 0L);
+        lost.silent = true;
+        cluster.advanceSeconds(12);
+        assertThat(readTablets(table).getFirst().incomingNodeIds()).isEmpty();
+        cluster.advanceSeconds(8);
+        assertThat(readTablets(table).getFirst().incomingNodeIds()).containsExactly(spare.getId());
+
+        CommitTransaction commit = cluster.prepareLoad(table, "across-swap", 0);
+        assertLacksQuorum(commit, spare);
+        cluster.commitLoad(table, "second", 0);
+        spare.gaps.put(tabletId, 1L);
+        cluster.advanceSeconds(10);
+        assertThat(readTablets(table).getFirst().replicaNodeIds())
+                .contains(spare.getId())
+                .doesNotContain(lost.getId());
+        assertThat(lost.readAssignments().assignments()).hasSize(1);
+        assertLacksQuorum(commit, lost);
+
+        spare.gaps.clear();
+        cluster.advanceSeconds(1);
+        assertThat(lost.readAssignments().assignments()).isEmpty();
+    }
+
+    @Test
+    void assignsNewReplicaIdWhenTabletReturnsToNode() {
+        cluster.commitLoad(cluster.createTable("sales", 1), "batch", 0);
+        ReplicaId firstId = lost.readAssignments().assignments().getFirst().replicaId();
+        ScriptedNode spare = addNode();
+        lost.silent = true;
+        cluster.advanceSeconds(25);
+        lost.silent = false;
+        spare.silent = true;
+        cluster.advanceSeconds(25);
+        assertThat(lost.readAssignments().assignments().getFirst().replicaId()).isGreaterThan(firstId);
+    }
+
+    @Test
+    void limitsIncomingReplicasPerNode() {
+        TableDescriptor table = cluster.createTable("sales", 8);
+        cluster.commitLoad(table, "batch", 0);
+        ScriptedNode spare = addNode();
+        spare.maxReportedIndex = 0;
+        lost.silent = true;
+        cluster.advanceSeconds(25);
+        assertThat(spare.readAssignments().assignments())
+                .hasSize(CoordinatorFixture.CONFIG.maxIncomingReplicasPerNode());
+
+        spare.maxReportedIndex = Long.MAX_VALUE;
+        cluster.advanceSeconds(15);
+        assertThat(readTablets(table))
+                .allMatch(tablet -> tablet.replicaNodeIds().contains(spare.getId()));
+    }
+
+    @Test
+    void replacesTabletsWithFewestLiveCopiesFirst() {
+        ScriptedNode alsoLost = addNode();
+        TableDescriptor table = cluster.createTable("sales", 16);
+        cluster.commitLoad(table, "batch", 0);
+        cluster.nodes.forEach(node -> node.maxReportedIndex = 0);
+        lost.silent = true;
+        alsoLost.silent = true;
+        cluster.advanceSeconds(20);
+
+        assertThat(readTablets(table))
+                .filteredOn(tablet -> !tablet.incomingNodeIds().isEmpty())
+                .hasSize(4)
+                .allMatch(tablet -> tablet.replicaNodeIds().containsAll(List.of(lost.getId(), alsoLost.getId())));
+    }
+
+    private void assertLacksQuorum(CommitTransaction commit, ScriptedNode secondAcknowledger) {
+        assertThat(cluster.call(CoordinatorFixture.acknowledgeBy(
+                        commit, List.of(cluster.nodes.getFirst(), secondAcknowledger))))
+                .isEqualTo(new CommitTransaction.StaleAcknowledgements());
+    }
+
+    private ScriptedNode addNode() {
+        cluster.nodes.add(new ScriptedNode(cluster, "node-4"));
+        return cluster.nodes.getLast();
+    }
+
+    private List<TabletDescriptor> readTablets(TableDescriptor table) {
+        return cluster.readTable(table).partitions().get(0L).descriptor().tablets();
+    }
+}

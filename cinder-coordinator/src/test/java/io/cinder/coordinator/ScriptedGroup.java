@@ -1,0 +1,132 @@
+package io.cinder.coordinator;
+
+import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.store.InMemoryStore;
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.transport.Address;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/// Three coordinators whose log commits at once on all members, and whose leader changes only when the test says so.
+final class ScriptedGroup {
+    record Member(SimulatedProcess process, KeyValueStore store, StateMachine stateMachine) {
+        /// Returns the whole store as hexadecimal text.
+        Map<String, String> dumpStore() {
+            var entries = new TreeMap<String, String>();
+            for (KeyValueStore.Keyspace keyspace : KeyValueStore.Keyspace.values()) {
+                store.scanRange(keyspace, new byte[0], new byte[] {-1}, (key, value) -> {
+                    entries.put(
+                            keyspace + "/" + HexFormat.of().formatHex(key),
+                            HexFormat.of().formatHex(value));
+                    return true;
+                });
+            }
+            return entries;
+        }
+
+        long countRecords(KeyValueStore.Keyspace keyspace) {
+            return dumpStore().keySet().stream()
+                    .filter(key -> key.startsWith(keyspace.name()))
+                    .count();
+        }
+    }
+
+    final List<Member> members = new ArrayList<>();
+    private int leaderIndex;
+
+    ScriptedGroup(Simulation simulation, CoordinatorConfig config) {
+        for (int index = 0; index < 3; index++) {
+            SimulatedProcess process = simulation.addProcess("coordinator-" + (index + 1));
+            var store = new InMemoryStore(process.getEnvironment().disk());
+            var coordinator = new Coordinator(
+                    process.getEnvironment(),
+                    process.getRpc(),
+                    store,
+                    config,
+                    process.getName(),
+                    new PrometheusRegistry());
+            members.add(new Member(process, store, coordinator.getStateMachine()));
+            coordinator.start(new MemberLog(index));
+        }
+        getLeader().stateMachine().onLeadershipChange(true);
+    }
+
+    List<Address> getAddresses() {
+        return members.stream().map(member -> member.process().getAddress()).toList();
+    }
+
+    Member getLeader() {
+        return members.get(leaderIndex);
+    }
+
+    long getLastIndex() {
+        return getLeader().stateMachine().getAppliedIndex();
+    }
+
+    void electLeader(int memberIndex) {
+        getLeader().stateMachine().onLeadershipChange(false);
+        leaderIndex = memberIndex;
+        getLeader().stateMachine().onLeadershipChange(true);
+    }
+
+    /// Elects the next member after it has rebuilt its state from its store, as after a restart.
+    void electReloadedLeader() {
+        int memberIndex = (leaderIndex + 1) % members.size();
+        members.get(memberIndex).stateMachine().reloadState();
+        electLeader(memberIndex);
+    }
+
+    private final class MemberLog implements ReplicatedLog {
+        private final int memberIndex;
+
+        MemberLog(int memberIndex) {
+            this.memberIndex = memberIndex;
+        }
+
+        @Override
+        public CompletableFuture<Object> appendEntry(byte[] entry) {
+            return confirmLeadership().thenApply(_ -> {
+                long logIndex = getLastIndex() + 1;
+                return members.stream()
+                        .map(member -> member.stateMachine().applyEntry(logIndex, entry))
+                        .toList()
+                        .get(memberIndex);
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> confirmLeadership() {
+            var confirmation = new CompletableFuture<Void>();
+            members.get(memberIndex).process().getEnvironment().scheduler().schedule(Duration.ofMillis(1), () -> {
+                if (isLeader()) {
+                    confirmation.complete(null);
+                } else {
+                    confirmation.completeExceptionally(new CinderException(ErrorCode.NOT_LEADER, "Not the leader"));
+                }
+            });
+            return confirmation;
+        }
+
+        @Override
+        public boolean isLeader() {
+            return memberIndex == leaderIndex;
+        }
+
+        @Override
+        public Optional<Address> findLeaderAddress() {
+            return Optional.of(getLeader().process().getAddress());
+        }
+    }
+}
