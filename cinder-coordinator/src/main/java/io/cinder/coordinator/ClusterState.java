@@ -1,5 +1,6 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.balance.MembershipCommands;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.SnapshotReader;
 import io.cinder.coordinator.catalog.TabletDirectory;
@@ -70,6 +71,7 @@ record ClusterState(
         new CatalogCommands(catalog, tablets, allocator).registerHandlers(handlers);
         new TransactionCommands(nodes, catalog, allocator, labels, transactions).registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
+        new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new UserRegistry(store).registerHandlers(handlers);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);

@@ -12,6 +12,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.publish.PollPublishes;
@@ -81,6 +82,11 @@ public final class Coordinator {
                         .confirmLeadership()
                         .thenApply(_ -> new GetClusterStatus.Response(
                                 name, getLeaderTerm().describeNodes())));
+        rpc.registerHandler(
+                CountTabletsAtRisk.class,
+                request -> replicatedLog
+                        .confirmLeadership()
+                        .thenApply(_ -> getLeaderTerm().countTabletsAtRisk(request.nodeNames())));
         updateMetrics();
     }
 

@@ -1,5 +1,7 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.balance.Rebalancer;
+import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.label.LabelSweeper;
 import io.cinder.coordinator.machine.CommandBatcher;
@@ -13,6 +15,7 @@ import io.cinder.coordinator.replication.DeadReplicaReplacer;
 import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import java.util.List;
@@ -52,6 +55,12 @@ final class LeaderTerm {
                         state.tablets(),
                         config.replacementGracePeriod(),
                         config.maxIncomingReplicasPerNode()),
+                new Rebalancer(
+                        state.nodes(),
+                        state.catalog(),
+                        state.tablets(),
+                        config.nodeTimeout(),
+                        config.maxIncomingReplicasPerNode()),
                 new MoveSupervisor(state.nodes(), state.tablets(), heartbeats, config.tabletRemovalDelay()),
                 new LabelSweeper(state.labels(), environment.random()),
                 nowMillis -> state.tabletRemover()
@@ -82,6 +91,10 @@ final class LeaderTerm {
         return state.nodes().getNodes().stream()
                 .map(node -> calculator.describeNode(node, logTimeMillis))
                 .toList();
+    }
+
+    CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
+        return new StopCheck(state.nodes(), state.tablets(), heartbeats).countTabletsAtRisk(nodeNames, describeNodes());
     }
 
     private void schedulePass(LeaderTask task) {

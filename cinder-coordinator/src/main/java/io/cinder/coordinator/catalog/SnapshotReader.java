@@ -45,7 +45,7 @@ public final class SnapshotReader {
         if (knownVersion == nodes.getVersion()) {
             return List.of();
         }
-        return nodes.getNodes().stream()
+        return nodes.getNodesIncludingRemoved().stream()
                 .filter(node -> node.changeIndex() > knownVersion)
                 .map(NodeRecord::descriptor)
                 .toList();

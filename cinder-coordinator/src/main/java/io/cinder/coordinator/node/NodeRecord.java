@@ -2,6 +2,7 @@ package io.cinder.coordinator.node;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import java.util.List;
 import java.util.UUID;
@@ -19,6 +20,14 @@ public record NodeRecord(
         NodeSpace space) {
     public NodeId getId() {
         return descriptor.getId();
+    }
+
+    public boolean isActive() {
+        return descriptor.membership() == NodeMembership.ACTIVE;
+    }
+
+    boolean isRemoved() {
+        return descriptor.membership() == NodeMembership.REMOVED;
     }
 
     public boolean isAlive() {

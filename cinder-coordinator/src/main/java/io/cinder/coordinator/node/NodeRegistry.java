@@ -2,6 +2,7 @@ package io.cinder.coordinator.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
@@ -15,6 +16,7 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.rpc.Empty;
@@ -65,11 +67,32 @@ public final class NodeRegistry {
 
     /// Returns the nodes in the order of their IDs.
     public Collection<NodeRecord> getNodes() {
+        return Collections2.filter(getNodesIncludingRemoved(), node -> !node.isRemoved());
+    }
+
+    public Collection<NodeRecord> getNodesIncludingRemoved() {
         return Collections.unmodifiableCollection(nodes.values());
     }
 
     public NodeRecord getNode(NodeId nodeId) {
         return requireNonNull(nodes.get(nodeId), () -> "Unknown nodeId=" + nodeId);
+    }
+
+    public NodeRecord getNodeByName(String name) {
+        return getNodes().stream()
+                .filter(node -> node.descriptor().name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.INVALID_ARGUMENT, "Unknown node '%s'; SHOW NODES lists the names".formatted(name)));
+    }
+
+    public void setMembership(NodeRecord node, NodeMembership membership) {
+        storeNode(new NodeRecord(
+                node.descriptor().withMembership(membership),
+                node.startNonces(),
+                store.getLogIndex(),
+                store.getLogTimeMillis(),
+                node.space()));
     }
 
     public List<NodeIncarnation> getIncarnations(List<NodeId> nodeIds) {
@@ -80,7 +103,10 @@ public final class NodeRegistry {
 
     public boolean isCurrent(NodeIncarnation incarnation) {
         NodeRecord node = nodes.get(incarnation.nodeId());
-        return node != null && node.descriptor().incarnation().equals(incarnation) && !isOfEarlierEpoch(incarnation);
+        return node != null
+                && !node.isRemoved()
+                && node.descriptor().incarnation().equals(incarnation)
+                && !isOfEarlierEpoch(incarnation);
     }
 
     /// Throws `STALE_INCARNATION` unless `incarnation` is its node's newest.
@@ -152,8 +178,18 @@ public final class NodeRegistry {
         if (startNonces.size() > MAX_START_NONCE_COUNT) {
             startNonces.removeFirst();
         }
+        NodeRecord previous = nodes.get(incarnation.nodeId());
+        NodeMembership membership = previous == null || previous.isRemoved()
+                ? NodeMembership.ACTIVE
+                : previous.descriptor().membership();
         var descriptor = new NodeDescriptor(
-                incarnation, command.name(), command.address(), command.httpPort(), command.rack(), NodeState.ALIVE);
+                incarnation,
+                command.name(),
+                command.address(),
+                command.httpPort(),
+                command.rack(),
+                NodeState.ALIVE,
+                membership);
         storeNode(new NodeRecord(descriptor, startNonces, store.getLogIndex(), store.getLogTimeMillis(), space));
     }
 

@@ -21,9 +21,9 @@ import java.util.function.ToIntFunction;
 
 /// Chooses nodes for the replicas of one partition. It is deterministic, because commands use it.
 ///
-/// In order of precedence, it prefers a node that is alive and not full; that is in a rack with the fewest replicas
-/// of the tablet; that has the fewest replicas of this partition, because loads concentrate on the newest partition;
-/// and that has the fewest replicas overall. The last two counts are divided by a weight for free space.
+/// In order of precedence, it prefers a node that is alive, active and not full; that is in a rack with the fewest
+/// replicas of the tablet; that has the fewest replicas of this partition, because loads concentrate on the newest
+/// partition; and that has the fewest replicas overall. The last two counts are divided by a weight for free space.
 public final class ReplicaPlacer {
     /// The weight of a node with the mean free space. It is small, so that similar nodes have equal weights.
     private static final int MEAN_WEIGHT = 4;
@@ -36,14 +36,16 @@ public final class ReplicaPlacer {
 
     private enum Health {
         USABLE,
+        DECOMMISSIONING,
         ALMOST_FULL,
         DEAD
     }
 
     private record Candidate(
             NodeId nodeId, String rack, Health health, int weight, int partitionReplicaCount, int totalReplicaCount) {
-        Candidate addReplica() {
-            return new Candidate(nodeId, rack, health, weight, partitionReplicaCount + 1, totalReplicaCount + 1);
+        Candidate addReplicas(int count) {
+            return new Candidate(
+                    nodeId, rack, health, weight, partitionReplicaCount + count, totalReplicaCount + count);
         }
     }
 
@@ -93,9 +95,28 @@ public final class ReplicaPlacer {
 
     /// Returns a usable node for one more replica beside those on `remainingNodeIds`, if there is one.
     public Optional<NodeId> placeReplacement(List<NodeId> remainingNodeIds) {
-        return findBestCandidate(remainingNodeIds)
-                .filter(candidate -> candidate.health() == Health.USABLE)
-                .map(this::assignReplica);
+        return findUsableCandidate(remainingNodeIds).map(this::assignReplica);
+    }
+
+    /// Returns the node that [#placeReplacement] would choose, without counting a replica for it.
+    public Optional<NodeId> findReplacement(List<NodeId> remainingNodeIds) {
+        return findUsableCandidate(remainingNodeIds).map(Candidate::nodeId);
+    }
+
+    public void recordMove(NodeId sourceNodeId, NodeId targetNodeId) {
+        changeReplicaCount(getCandidate(sourceNodeId), -1);
+        changeReplicaCount(getCandidate(targetNodeId), 1);
+    }
+
+    private Candidate getCandidate(NodeId nodeId) {
+        return candidates.stream()
+                .filter(candidate -> candidate.nodeId().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Optional<Candidate> findUsableCandidate(List<NodeId> chosenNodeIds) {
+        return findBestCandidate(chosenNodeIds).filter(candidate -> candidate.health() == Health.USABLE);
     }
 
     private Optional<Candidate> findBestCandidate(List<NodeId> chosenNodeIds) {
@@ -125,14 +146,21 @@ public final class ReplicaPlacer {
     }
 
     private NodeId assignReplica(Candidate candidate) {
-        candidates.remove(candidate);
-        candidates.add(candidate.addReplica());
+        changeReplicaCount(candidate, 1);
         return candidate.nodeId();
+    }
+
+    private void changeReplicaCount(Candidate candidate, int change) {
+        candidates.remove(candidate);
+        candidates.add(candidate.addReplicas(change));
     }
 
     private static Health getHealth(NodeRecord node) {
         if (!node.isAlive()) {
             return Health.DEAD;
+        }
+        if (!node.isActive()) {
+            return Health.DECOMMISSIONING;
         }
         return node.space().isAlmostFull() ? Health.ALMOST_FULL : Health.USABLE;
     }

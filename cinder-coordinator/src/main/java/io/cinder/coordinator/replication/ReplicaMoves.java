@@ -22,7 +22,7 @@ import java.util.List;
 public final class ReplicaMoves {
     /// Adds a replica on `targetNodeId` that will replace the current one on `sourceNodeId`.
     @TypeId(204)
-    record StartMove(TabletId tabletId, NodeId sourceNodeId, NodeId targetNodeId) implements Command<Empty> {}
+    public record StartMove(TabletId tabletId, NodeId sourceNodeId, NodeId targetNodeId) implements Command<Empty> {}
 
     /// Ends the move that added `incoming`: by the swap if `caughtUp`, and otherwise by giving it up.
     @TypeId(205)

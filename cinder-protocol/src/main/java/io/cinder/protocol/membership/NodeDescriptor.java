@@ -7,12 +7,27 @@ import io.cinder.protocol.transport.Address;
 ///
 /// @param rack the failure domain
 public record NodeDescriptor(
-        NodeIncarnation incarnation, String name, Address address, int httpPort, String rack, NodeState state) {
+        NodeIncarnation incarnation,
+        String name,
+        Address address,
+        int httpPort,
+        String rack,
+        NodeState state,
+        NodeMembership membership) {
+    public NodeDescriptor(
+            NodeIncarnation incarnation, String name, Address address, int httpPort, String rack, NodeState state) {
+        this(incarnation, name, address, httpPort, rack, state, NodeMembership.ACTIVE);
+    }
+
     public NodeId getId() {
         return incarnation.nodeId();
     }
 
     public NodeDescriptor withState(NodeState newState) {
-        return new NodeDescriptor(incarnation, name, address, httpPort, rack, newState);
+        return new NodeDescriptor(incarnation, name, address, httpPort, rack, newState, membership);
+    }
+
+    public NodeDescriptor withMembership(NodeMembership newMembership) {
+        return new NodeDescriptor(incarnation, name, address, httpPort, rack, state, newMembership);
     }
 }

@@ -45,6 +45,7 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             .addText("Rack", node -> node.descriptor().rack())
             .addText("Alive", NodeStatus::responsive)
             .addText("State", node -> node.descriptor().state())
+            .addText("Membership", node -> node.descriptor().membership())
             .addNumber("TabletNum", NodeStatus::replicaCount)
             .addNumber("LaggingTabletNum", NodeStatus::laggingReplicaCount)
             .addNumber("MaxSegmentNum", NodeStatus::maxSegmentCount)

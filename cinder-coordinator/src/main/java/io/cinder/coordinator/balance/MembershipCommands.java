@@ -1,0 +1,57 @@
+package io.cinder.coordinator.balance;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.membership.SetNodeMembership;
+import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.List;
+
+/// Decommissions, reactivates and removes nodes. Confined to the event loop.
+public record MembershipCommands(NodeRegistry nodes, CatalogState catalog, TabletDirectory tablets) {
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(SetNodeMembership.class, this::setMembership);
+    }
+
+    private void setMembership(SetNodeMembership command) {
+        List<NodeRecord> namedNodes =
+                command.nodeNames().stream().map(nodes::getNodeByName).toList();
+        switch (command.membership()) {
+            case ACTIVE -> {}
+            case DECOMMISSIONING -> checkEnoughNodesRemain(namedNodes);
+            case REMOVED -> namedNodes.forEach(this::checkRemovable);
+        }
+        namedNodes.forEach(node -> nodes.setMembership(node, command.membership()));
+    }
+
+    private void checkEnoughNodesRemain(List<NodeRecord> leavingNodes) {
+        long remainingCount = nodes.getNodes().stream()
+                .filter(node -> node.isActive() && !leavingNodes.contains(node))
+                .count();
+        for (TableDescriptor table : catalog.getCatalog().tables()) {
+            if (table.definition().replicaCount() > remainingCount) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Table '%s' has replication_num=%d, but only nodeCount=%d would remain; add a node first"
+                                .formatted(table.getName(), table.definition().replicaCount(), remainingCount));
+            }
+        }
+    }
+
+    private void checkRemovable(NodeRecord node) {
+        int replicaCount = tablets.getNodeTablets(node.getId()).size();
+        if (replicaCount > 0 || node.isAlive()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Node '%s' has replicaCount=%d and state=%s; expected 0 after DECOMMISSION, and DEAD after a stop"
+                            .formatted(
+                                    node.descriptor().name(),
+                                    replicaCount,
+                                    node.descriptor().state()));
+        }
+    }
+}
