@@ -124,6 +124,7 @@ final class MemberLifecycle {
                     session.lowerMinimumPosition(admission.minimumPosition());
                 }
             }
+            case RestartRule.Creation(MemberList initialMembers) -> tryOpenLog(current, initialMembers);
             case RestartRule.Postponement(String reason) -> setWaitReason(reason);
             case RestartRule.Rejection(String reason) ->
                 handleFailure(new CinderException(ErrorCode.IDENTITY_MISMATCH, reason));
@@ -134,14 +135,20 @@ final class MemberLifecycle {
         LOG.info("Joining the group with lastPosition={}: {}", current.getLastPosition(), admission);
         current.setTerm(admission.term());
         current.setCluster(admission.cluster());
+        if (tryOpenLog(current, admission.initialMembers())) {
+            waitReason = "Joining the group again";
+            startSession(current, admission);
+        }
+    }
+
+    private boolean tryOpenLog(MemberStorage current, MemberList initialMembers) {
         try {
-            current.openLog(admission.initialMembers());
+            current.openLog(initialMembers);
+            return true;
         } catch (IOException failure) {
             handleFailure(failure);
-            return;
+            return false;
         }
-        waitReason = "Joining the group again";
-        startSession(current, admission);
     }
 
     private void startSession(MemberStorage current, RestartRule.Admission admission) {

@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.coordinator.GetCoordinatorAddresses;
 import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.ListCoordinators;
@@ -37,6 +38,15 @@ final class MembershipService {
         this.session = session;
         this.node = session.getNode();
         this.prober = prober;
+    }
+
+    /// Works on a follower too.
+    GetCoordinatorAddresses.Response getAddresses() {
+        return new GetCoordinatorAddresses.Response(
+                node.getCommittedMembers().getLogIndex(),
+                node.getCommittedMembers().getMembers().stream()
+                        .map(member -> ((GroupMember) member).address())
+                        .toList());
     }
 
     CompletableFuture<ListCoordinators.Response> listMembers() {
@@ -80,7 +90,7 @@ final class MembershipService {
 
     /// Promotes a learner that holds all entries that were committed at the previous call.
     void promoteLearner() {
-        if (session.isLeader() && node.getStatus() == RaftNodeStatus.ACTIVE) {
+        if (session.isLeader() && !isChangePending()) {
             streamMembers()
                     .filter(member -> !node.state().isVotingMember(member) && isResponsive(member))
                     .filter(member -> describeMember(member).logIndex() >= Math.max(1, previousCommitIndex))
@@ -159,8 +169,13 @@ final class MembershipService {
                 .thenApply(_ -> Empty.INSTANCE);
     }
 
+    /// A leadership transfer counts, because MicroRaft fails if its target is removed meanwhile.
+    private boolean isChangePending() {
+        return node.getStatus() != RaftNodeStatus.ACTIVE || node.state().leadershipTransferState() != null;
+    }
+
     private void checkNoChangePending() {
-        if (node.getStatus() != RaftNodeStatus.ACTIVE) {
+        if (isChangePending()) {
             throw new CinderException(
                     ErrorCode.OUTCOME_UNKNOWN, "An earlier change of the coordinators is not committed yet");
         }

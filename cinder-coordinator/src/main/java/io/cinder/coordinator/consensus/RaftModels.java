@@ -47,7 +47,7 @@ final class RaftModels {
         return new RaftEntry(new LogPosition(entry.getTerm(), entry.getIndex()), operation);
     }
 
-    static LogSnapshot toSnapshot(int term, long index, RaftGroupMembersView view) {
+    private static LogSnapshot toSnapshot(int term, long index, RaftGroupMembersView view) {
         return new LogSnapshot(
                 new LogPosition(term, index),
                 MemberList.of(view.getLogIndex(), view.getMembers(), view.getVotingMembers()));
@@ -264,7 +264,7 @@ final class RaftModels {
                 .build();
     }
 
-    private static SnapshotEntry toSnapshotEntry(LogSnapshot snapshot) {
+    static SnapshotEntry toSnapshotEntry(LogSnapshot snapshot) {
         return FACTORY.createSnapshotEntryBuilder()
                 .setTerm(snapshot.position().term())
                 .setIndex(snapshot.position().index())

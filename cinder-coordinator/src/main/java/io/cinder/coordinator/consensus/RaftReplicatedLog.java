@@ -4,6 +4,7 @@ import io.cinder.coordinator.store.CheckpointStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.coordinator.GetCoordinatorAddresses;
 import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.ListCoordinators;
@@ -50,6 +51,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         rpc.registerHandler(
                 DropCoordinator.class,
                 request -> callLeader(_ -> lifecycle.getMembership().dropMember(request)));
+        rpc.registerHandler(
+                GetCoordinatorAddresses.class,
+                _ -> callSession(
+                        lifecycle.findSession(),
+                        _ -> CompletableFuture.completedFuture(
+                                lifecycle.getMembership().getAddresses())));
         lifecycle.startMember();
     }
 

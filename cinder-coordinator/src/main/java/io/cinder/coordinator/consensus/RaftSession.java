@@ -24,13 +24,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 
 /// One MicroRaft node of an admitted member. Confined to the event loop.
 final class RaftSession implements RaftExecutor.Listener {
-    /// MicroRaft keeps a tenth of its own snapshot interval for lagging followers, which is then one of ours.
-    private static final int SNAPSHOT_INTERVAL_FACTOR = 10;
-
     /// Receives the events that end a session.
     interface Listener {
         void onDiskFailure(CinderException failure);
@@ -50,9 +46,9 @@ final class RaftSession implements RaftExecutor.Listener {
     private final StateMachineAdapter stateMachine;
     private final RaftNodeImpl node;
     private final RaftReceiver receiver;
+    private final LogCompactor compactor;
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     private LogPosition minimumPosition;
-    private boolean snapshotRunning;
 
     RaftSession(
             MemberContext context,
@@ -68,7 +64,8 @@ final class RaftSession implements RaftExecutor.Listener {
         this.storeGeneration = context.environment().random().nextLong();
         this.timing = new RaftTiming(context.getScheduler());
         this.executor = new RaftExecutor(context.getScheduler(), this);
-        this.stateMachine = new StateMachineAdapter(context, storage, executor, this::hasEstablishedLeadership);
+        this.stateMachine = new StateMachineAdapter(
+                context, storage, executor, this::hasEstablishedLeadership, this::onEntryApplied);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP_ID)
                 .setRestoredState(RaftModels.toRestoredState(localMember, admission.initialMembers(), storage))
@@ -80,6 +77,7 @@ final class RaftSession implements RaftExecutor.Listener {
                 .setRandom(RaftTiming.createJitterSource(context.environment().random()))
                 .setClock(timing)
                 .build();
+        this.compactor = new LogCompactor(context, storage, executor, node.state());
         this.receiver = new RaftReceiver(node, executor, storage, downloader, listener::onSnapshotReceived);
         if (storage.findSnapshot().isEmpty()) {
             node.state().installGroupMembers(RaftModels.toView(admission.initialMembers()));
@@ -202,28 +200,12 @@ final class RaftSession implements RaftExecutor.Listener {
 
     private void runPeriodicTasks() {
         timing.advanceTime();
-        if (!snapshotRunning && isSnapshotDue()) {
-            snapshotRunning = true;
-            // The checkpoint blocks the event loop, but then has to write only what changed during the flush.
-            executor.addCallback(
-                    context.runInBackground(Executors.callable(context.store()::flushChanges))
-                            .thenCompose(_ -> node.takeSnapshot()),
-                    _ -> snapshotRunning = false,
-                    executor::reportFailure);
-        }
+        compactor.compactIfDue();
         executor.schedule(RaftTiming.HEARTBEAT_PERIOD, this::runPeriodicTasks);
     }
 
-    private boolean isSnapshotDue() {
-        RaftState state = node.state();
-        long snapshotIndex = state.log().snapshotIndex();
-        long appliedCount = state.lastApplied() - snapshotIndex;
-        // A snapshot records that a member change is committed, so that restarts no longer need the previous members.
-        boolean membersChanged = state.committedGroupMembers().getLogIndex() > Math.max(1, snapshotIndex);
-        return membersChanged
-                || appliedCount >= context.config().snapshotEntryCount()
-                || (appliedCount > 0
-                        && storage.getLogSizeBytes() >= context.config().snapshotLogBytes());
+    private void onEntryApplied(long logIndex) {
+        compactor.onEntryApplied(logIndex);
     }
 
     private ErrorCode classifyFailure(CinderException failure, ErrorCode interruptionCode) {
@@ -240,7 +222,7 @@ final class RaftSession implements RaftExecutor.Listener {
 
     private static RaftConfig createRaftConfig(ConsensusConfig config) {
         return RaftTiming.createConfigBuilder()
-                .setCommitCountToTakeSnapshot(SNAPSHOT_INTERVAL_FACTOR * config.snapshotEntryCount())
+                .setCommitCountToTakeSnapshot(LogCompactor.getForcedInterval(config))
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
     }

@@ -36,8 +36,7 @@ final class RaftStoreAdapter implements RaftStore {
 
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        LogSnapshot snapshot = RaftModels.toSnapshot(chunk.getTerm(), chunk.getIndex(), chunk.getGroupMembersView());
-        executor.runGuarded(() -> storage.saveSnapshot(snapshot));
+        throw new UnsupportedOperationException("Snapshots are taken and installed outside MicroRaft");
     }
 
     @Override
@@ -62,6 +61,6 @@ final class RaftStoreAdapter implements RaftStore {
 
     @Override
     public void deleteSnapshotChunks(long logIndex, int chunkCount) {
-        // A snapshot has one chunk, so none is ever incomplete.
+        // No chunk is ever stored.
     }
 }

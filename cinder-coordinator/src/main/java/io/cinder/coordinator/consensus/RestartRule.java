@@ -32,6 +32,10 @@ final class RestartRule {
             LogPosition minimumPosition)
             implements Decision {}
 
+    /// No member has any entry, so this one initializes its disk, and then needs admission like any other. Entries
+    /// are thus written only after the disks are initialized, and an empty disk beside them is a lost disk.
+    record Creation(MemberList initialMembers) implements Decision {}
+
     record Postponement(String reason) implements Decision {}
 
     /// The disk belongs to another cluster or epoch.
@@ -80,12 +84,23 @@ final class RestartRule {
                             newest.memberLists().getLast().listMembers()));
         }
         for (MemberList list : newest.memberLists()) {
-            if (!hasEnoughReplies(list) && !isNewGroup(list)) {
-                return new Postponement(describeShortage(list));
+            if (!hasEnoughReplies(list)) {
+                return isNewGroup(list) ? new Creation(list) : new Postponement(describeShortage(list));
             }
         }
         int term = statuses.stream().mapToInt(MemberStatus::term).max().orElseThrow();
-        return new Admission(member.get(), cluster, newest.initialMembers(), term, newest.lastPosition());
+        return new Admission(member.get(), cluster, newest.initialMembers(), term, findMinimumPosition(newest));
+    }
+
+    /// Ignores learners, which were in no quorum and could never be elected with their longer log. Only a sole voter
+    /// has no better evidence of what it lost.
+    private LogPosition findMinimumPosition(MemberStatus newest) {
+        return newest.memberLists().stream()
+                .flatMap(list -> listVotingPeers(list).stream())
+                .flatMap(peer -> findStatus(peer).stream())
+                .map(MemberStatus::lastPosition)
+                .max(Comparator.naturalOrder())
+                .orElse(newest.lastPosition());
     }
 
     /// A reply counts if its sender has recorded this incarnation, and has not restarted since.
@@ -107,7 +122,8 @@ final class RestartRule {
 
     /// A member that lost its disk finds a peer with entries, or one that does not reply, so it never creates a group.
     private boolean isNewGroup(MemberList list) {
-        return list.equals(settings.createInitialMembers())
+        return local.diskState() == DiskState.EMPTY
+                && list.equals(settings.createInitialMembers())
                 && list.voters().stream().allMatch(this::hasReplied)
                 && cluster == null
                 && statuses.stream()
@@ -129,11 +145,12 @@ final class RestartRule {
                 .toList();
     }
 
+    private Optional<MemberStatus> findStatus(GroupMember member) {
+        return statuses.stream().filter(status -> status.isFrom(member)).findFirst();
+    }
+
     private Optional<DiskState> findDiskState(GroupMember member) {
-        return statuses.stream()
-                .filter(status -> status.isFrom(member))
-                .map(MemberStatus::diskState)
-                .findFirst();
+        return findStatus(member).map(MemberStatus::diskState);
     }
 
     private boolean hasReplied(GroupMember member) {

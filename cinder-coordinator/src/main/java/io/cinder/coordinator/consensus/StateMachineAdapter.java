@@ -1,49 +1,59 @@
 package io.cinder.coordinator.consensus;
 
 import io.cinder.protocol.rpc.Empty;
+import io.microraft.impl.statemachine.InternalCommitAware;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /// Presents the [StateMachine] and its store to MicroRaft, and reports leadership to it. Confined to the event loop.
-final class StateMachineAdapter implements io.microraft.statemachine.StateMachine {
+final class StateMachineAdapter implements io.microraft.statemachine.StateMachine, InternalCommitAware {
     private final MemberContext context;
     private final MemberStorage storage;
     private final RaftExecutor executor;
     private final BooleanSupplier leadership;
+    private final LongConsumer appliedIndexListener;
     private boolean leader;
 
     /// @param leadership whether the node leads and has applied an entry of its term
     StateMachineAdapter(
-            MemberContext context, MemberStorage storage, RaftExecutor executor, BooleanSupplier leadership) {
+            MemberContext context,
+            MemberStorage storage,
+            RaftExecutor executor,
+            BooleanSupplier leadership,
+            LongConsumer appliedIndexListener) {
         this.context = context;
         this.storage = storage;
         this.executor = executor;
         this.leadership = leadership;
+        this.appliedIndexListener = appliedIndexListener;
     }
 
     @Override
     public Object runOperation(long logIndex, Object operation) {
-        if (executor.isStopped() || !(operation instanceof RaftEntry.Application(byte[] entry))) {
+        if (executor.isStopped()) {
             return Empty.INSTANCE;
         }
-        return executor.callGuarded(() -> {
-            updateLeadership();
-            Object result = context.stateMachine().applyEntry(logIndex, entry);
-            if (storage.getCluster() == null) {
-                storage.setCluster(context.stateMachine().findClusterIdentity().orElse(null));
-                storage.syncChanges();
-            }
-            return result;
-        });
+        Object result = operation instanceof RaftEntry.Application(byte[] entry)
+                ? executor.callGuarded(() -> applyEntry(logIndex, entry))
+                : Empty.INSTANCE;
+        // MicroRaft passes reads here too.
+        if (operation instanceof RaftEntry.Operation) {
+            appliedIndexListener.accept(logIndex);
+        }
+        return result;
+    }
+
+    @Override
+    public void onInternalCommit(long logIndex) {
+        appliedIndexListener.accept(logIndex);
     }
 
     @Override
     public void takeSnapshot(long logIndex, Consumer<Object> chunkConsumer) {
-        executor.runGuarded(() -> context.store()
-                .createCheckpoint(CheckpointDirectories.prepareSnapshotPath(
-                        context.environment().disk(), logIndex)));
-        chunkConsumer.accept(logIndex);
+        executor.reportFailure(new IllegalStateException("The compactor took no snapshot at logIndex=" + logIndex));
     }
 
     @Override
@@ -66,5 +76,15 @@ final class StateMachineAdapter implements io.microraft.statemachine.StateMachin
     /// Returns what the state machine was last told.
     boolean isLeader() {
         return leader;
+    }
+
+    private Object applyEntry(long logIndex, byte[] entry) throws IOException {
+        updateLeadership();
+        Object result = context.stateMachine().applyEntry(logIndex, entry);
+        if (storage.getCluster() == null) {
+            storage.setCluster(context.stateMachine().findClusterIdentity().orElse(null));
+            storage.syncChanges();
+        }
+        return result;
     }
 }

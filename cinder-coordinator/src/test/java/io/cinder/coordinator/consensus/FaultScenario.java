@@ -149,11 +149,11 @@ final class FaultScenario {
 
     private void checkProgress() {
         network.clearFaults();
-        // An armed power failure strikes within the first round.
-        for (int round = 0; round < 2; round++) {
-            group.getMembers().forEach(FaultScenario::repairMember);
-            runClients(150);
+        for (Member member : group.getMembers()) {
+            repairMember(member);
+            member.process.failPowerAfterDiskOperations(Integer.MAX_VALUE);
         }
+        runClients(150);
         group.commitEntries(3);
         ListCoordinators.Response list = group.callLeader(new ListCoordinators());
         for (Member member : group.getMembers()) {

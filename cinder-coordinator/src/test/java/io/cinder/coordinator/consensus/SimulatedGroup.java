@@ -7,7 +7,10 @@ import com.google.common.primitives.Longs;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
@@ -15,6 +18,7 @@ import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +45,16 @@ final class SimulatedGroup {
         this.simulation = simulation;
         this.rpcDecorator = rpcDecorator;
         addProcesses(memberCount);
+    }
+
+    /// Returns a group whose members have a snapshot and some entries after it.
+    static SimulatedGroup startGroup(Simulation simulation, int memberCount) {
+        var group = new SimulatedGroup(simulation, memberCount, UnaryOperator.identity());
+        for (int entryCount : List.of(CONFIG.snapshotEntryCount(), 5)) {
+            group.commitEntries(entryCount);
+            simulation.runFor(Duration.ofMillis(250));
+        }
+        return group;
     }
 
     /// Starts processes whose settings list all processes so far.
@@ -150,6 +164,9 @@ final class SimulatedGroup {
                     CONFIG,
                     new PrometheusRegistry());
             log.start();
+            process.getRpc()
+                    .registerHandler(
+                            ProbeLeader.class, _ -> log.confirmLeadership().thenApply(_ -> Empty.INSTANCE));
         }
 
         void restartWithEmptyDisk() {
@@ -160,6 +177,17 @@ final class SimulatedGroup {
         void restartWithDisk(SimulatedDisk.Snapshot disk) {
             process.getDisk().restoreSnapshot(disk);
             restart();
+        }
+
+        GroupRecovery.Result recoverGroup() throws IOException {
+            process.kill();
+            Disk disk = process.getDisk().mount();
+            var store = new InMemoryStore(disk);
+            GroupRecovery.Result result =
+                    GroupRecovery.recoverGroup(disk, store, new HashChain(store, history), settings);
+            history.removeIf(state -> state.appliedIndex() > result.lastLogIndex());
+            restart();
+            return result;
         }
 
         void appendEntry(Runnable onAcknowledged) {

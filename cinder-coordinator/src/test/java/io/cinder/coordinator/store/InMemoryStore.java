@@ -94,7 +94,7 @@ public final class InMemoryStore implements CheckpointStore {
 
     @Override
     public boolean isImmutableFile(String fileName) {
-        return false;
+        return !fileName.equals(FILE_NAME);
     }
 
     private ByteBuffer readPayload(String directory) {

@@ -37,7 +37,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
     private final Scheduler scheduler;
     private final Rpc rpc;
-    private final List<Address> coordinatorAddresses;
+    private final CoordinatorDirectory directory;
     private final Set<PendingCall<?>> pendingCalls = new LinkedHashSet<>();
     private @Nullable Address leaderAddress;
     private boolean checkScheduled;
@@ -49,7 +49,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         checkArgument(!coordinatorAddresses.isEmpty(), "coordinatorAddresses is empty");
         this.scheduler = environment.scheduler();
         this.rpc = rpc;
-        this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
+        this.directory = new CoordinatorDirectory(scheduler, rpc, coordinatorAddresses);
         this.nextProbeNanos = scheduler.getNanoTime();
     }
 
@@ -63,12 +63,13 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         } else {
             call.sendTo(leaderAddress);
         }
+        directory.refreshAddresses(CoordinatorDirectory.IDLE_REFRESH_INTERVAL);
         return call.result;
     }
 
     @Override
     public List<Address> getCoordinatorAddresses() {
-        return coordinatorAddresses;
+        return directory.getAddresses();
     }
 
     private void scheduleCheck() {
@@ -94,7 +95,8 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
         nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos() / 2;
         long round = ++lastProbeRound;
-        for (Address address : coordinatorAddresses) {
+        directory.refreshAddresses(CoordinatorDirectory.URGENT_REFRESH_INTERVAL);
+        for (Address address : directory.getAddresses()) {
             // A failed probe only means that this member does not lead.
             Futures.addCallback(
                     rpc.call(address, new ProbeLeader(), PROBE_TIMEOUT),

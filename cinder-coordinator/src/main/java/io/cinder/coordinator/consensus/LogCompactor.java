@@ -1,0 +1,85 @@
+package io.cinder.coordinator.consensus;
+
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.report.RaftGroupMembers;
+import java.util.concurrent.Executors;
+
+/// Replaces applied entries with a checkpoint of the store. Its methods run as tasks of the node.
+///
+/// MicroRaft must never take a snapshot itself. It keeps a fixed number of entries before its snapshot, and soon
+/// after another snapshot that moves the start of its log back over entries that it has already discarded.
+final class LogCompactor {
+    /// MicroRaft's log has room for a tenth of its snapshot interval before the snapshot, which is one of ours.
+    private static final int FORCED_INTERVAL_FACTOR = 10;
+
+    private final MemberContext context;
+    private final MemberStorage storage;
+    private final RaftExecutor executor;
+    private final RaftState state;
+    private boolean flushing;
+
+    LogCompactor(MemberContext context, MemberStorage storage, RaftExecutor executor, RaftState state) {
+        this.context = context;
+        this.storage = storage;
+        this.executor = executor;
+        this.state = state;
+    }
+
+    /// Returns the number at whose multiples MicroRaft takes a snapshot, unless it finds one there.
+    static int getForcedInterval(ConsensusConfig config) {
+        return FORCED_INTERVAL_FACTOR * config.snapshotEntryCount();
+    }
+
+    void onEntryApplied(long logIndex) {
+        if (logIndex % getForcedInterval(context.config()) == 0) {
+            takeSnapshot(logIndex);
+        }
+    }
+
+    void compactIfDue() {
+        if (flushing || !isSnapshotDue()) {
+            return;
+        }
+        flushing = true;
+        // The checkpoint blocks the event loop, but then has to write only what changed during the flush.
+        executor.addCallback(
+                context.runInBackground(Executors.callable(context.store()::flushChanges)),
+                _ -> {
+                    flushing = false;
+                    if (isSnapshotDue()) {
+                        takeSnapshot(state.lastApplied());
+                    }
+                },
+                executor::reportFailure);
+    }
+
+    private boolean isSnapshotDue() {
+        long snapshotIndex = state.log().snapshotIndex();
+        long appliedCount = state.lastApplied() - snapshotIndex;
+        // A snapshot records that a member change is committed, so that restarts no longer need the previous members.
+        boolean membersChanged = state.committedGroupMembers().getLogIndex() > Math.max(1, snapshotIndex);
+        return membersChanged
+                || appliedCount >= context.config().snapshotEntryCount()
+                || (appliedCount > 0
+                        && storage.getLogSizeBytes() >= context.config().snapshotLogBytes());
+    }
+
+    private void takeSnapshot(long logIndex) {
+        executor.runGuarded(() -> {
+            RaftLog log = state.log();
+            RaftGroupMembers members = state.committedGroupMembers();
+            var snapshot = new LogSnapshot(
+                    new LogPosition(log.getLogEntry(logIndex).getTerm(), logIndex),
+                    MemberList.of(members.getLogIndex(), members.getMembers(), members.getVotingMembers()));
+            context.store()
+                    .createCheckpoint(CheckpointDirectories.prepareSnapshotPath(
+                            context.environment().disk(), logIndex));
+            storage.saveSnapshot(snapshot);
+            // The entries since the previous snapshot stay in memory for followers that lag a little.
+            long discardedIndex =
+                    Math.max(log.snapshotIndex(), logIndex - context.config().snapshotEntryCount());
+            log.setSnapshot(RaftModels.toSnapshotEntry(snapshot), discardedIndex);
+        });
+    }
+}

@@ -1,0 +1,77 @@
+package io.cinder.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.coordinator.consensus.SimulatedGroup.Member;
+import io.cinder.testkit.Frame;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// All durations are virtual time.
+class LeadershipTest {
+    private final Simulation simulation = new Simulation(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void commitsWithinFailoverTargetAfterLeaderPauses(int memberCount) {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, memberCount);
+        for (int round = 0; round < 50; round++) {
+            Member leader = group.waitForLeader();
+            leader.process.pause();
+            assertThat(group.tryCommitEntry(Duration.ofMillis(1500))).isTrue();
+            leader.process.resume();
+            leader.checkRead();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void keepsLeaderWhenAllMembersStall() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member leader = group.waitForLeader();
+        for (int round = 0; round < 20; round++) {
+            group.getMembers().forEach(member -> member.process.pause());
+            simulation.runFor(Duration.ofSeconds(3));
+            group.getMembers().forEach(member -> member.process.resume());
+            assertThat(simulation.tryRunUntil(() -> !leader.log.isLeader(), Duration.ofMillis(50)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void transfersLeadershipOnStopWithoutHeartbeatTimeout() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member leader = group.waitForLeader();
+        simulation.await(leader.log.stop(), RaftTiming.HEARTBEAT_PERIOD);
+        leader.process.kill();
+        assertThat(group.tryCommitEntry(RaftTiming.HEARTBEAT_PERIOD)).isTrue();
+    }
+
+    @Test
+    void sharesOneSyncAmongConcurrentEntries() {
+        Member leader = SimulatedGroup.startGroup(simulation, 3).waitForLeader();
+        long initialSyncCount = leader.process.getDisk().getSyncCount();
+        var acknowledgedCount = new AtomicInteger();
+        for (int index = 0; index < 20; index++) {
+            leader.appendEntry(acknowledgedCount::incrementAndGet);
+        }
+        simulation.runUntil(() -> acknowledgedCount.get() == 20);
+        assertThat(leader.process.getDisk().getSyncCount()).isEqualTo(initialSyncCount + 1);
+    }
+
+    @Test
+    void sharesHeartbeatRoundsAmongConcurrentReads() {
+        Member leader = SimulatedGroup.startGroup(simulation, 3).waitForLeader();
+        List<Frame> frames = new ArrayList<>();
+        simulation.getNetwork().setFrameFilter(frames::add);
+        Stream.generate(leader.log::confirmLeadership).limit(1000).toList().forEach(simulation::await);
+        assertThat(frames).hasSizeBetween(2, 20);
+    }
+}

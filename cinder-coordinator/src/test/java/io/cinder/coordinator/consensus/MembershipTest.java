@@ -1,0 +1,97 @@
+package io.cinder.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.coordinator.consensus.SimulatedGroup.Member;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.AddCoordinator;
+import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.ListCoordinators;
+import io.cinder.protocol.transport.Address;
+import io.cinder.testkit.SimulatedDisk;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private final Simulation simulation = new Simulation(1);
+
+    @Test
+    void toleratesTwoFailuresAfterGrowingToFive() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        addMembers(group, 2);
+        group.getMembers().subList(0, 2).forEach(member -> member.process.kill());
+        group.commitEntries(1);
+    }
+
+    @Test
+    void clientFindsLeaderAfterAllConfiguredMembersWereDropped() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        List<Member> founders = List.copyOf(group.getMembers());
+        SimulatedProcess node = simulation.addProcess("node");
+        var client = new RetryingCoordinatorClient(
+                node.getEnvironment(),
+                node.getRpc(),
+                founders.stream().map(Member::getAddress).toList());
+        addMembers(group, 3);
+        founders.forEach(founder -> group.callLeader(new DropCoordinator(founder.getName())));
+
+        assertThat(simulation
+                        .await(client.call(new ListCoordinators(), Duration.ofSeconds(5)))
+                        .coordinators())
+                .extracting(ListCoordinators.CoordinatorStatus::name)
+                .containsExactly("coordinator-4", "coordinator-5", "coordinator-6");
+    }
+
+    @Test
+    void neverLeadsAloneWithDiskFromBeforeGroupGrew() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 1);
+        Member founder = group.waitForLeader();
+        SimulatedDisk.Snapshot oldDisk = founder.process.getDisk().takeSnapshot();
+        addMembers(group, 2);
+        group.commitEntries(5);
+        founder.settings = new GroupSettings(
+                founder.getName(), group.getMembers().getLast().settings.addressesByName());
+
+        simulation.getNetwork().isolate(founder.getAddress());
+        founder.restartWithDisk(oldDisk);
+        assertThat(simulation.tryRunUntil(founder.log::isLeader, Duration.ofSeconds(10)))
+                .isFalse();
+        simulation.getNetwork().healPartitions();
+        group.waitUntilCaughtUp(founder);
+    }
+
+    @Test
+    void readmitsDroppedMemberWithItsOldDisk() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member member = group.listFollowers().getFirst();
+        group.callLeader(new DropCoordinator(member.getName()));
+        group.commitEntries(5);
+        group.callLeader(new AddCoordinator(member.getName(), member.getAddress()));
+        group.waitUntilCaughtUp(member);
+    }
+
+    @Test
+    void refusesChangesThatCouldStopTheGroup() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        List<Member> followers = group.listFollowers();
+        followers.getFirst().process.kill();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThatThrownBy(() ->
+                        group.callLeader(new DropCoordinator(followers.getLast().getName())))
+                .hasMessageContaining("no responsive majority");
+        assertThatThrownBy(() -> group.callLeader(new AddCoordinator("absent", new Address("absent", 1))))
+                .hasMessageContaining("start it first");
+    }
+
+    private void addMembers(SimulatedGroup group, int count) {
+        List<Member> added = group.addProcesses(count);
+        simulation.runUntil(() -> added.stream()
+                .allMatch(member ->
+                        member.log.findUnavailableReason().orElseThrow().contains("ALTER SYSTEM ADD COORDINATOR")));
+        added.forEach(member -> group.callLeader(new AddCoordinator(member.getName(), member.getAddress())));
+    }
+}

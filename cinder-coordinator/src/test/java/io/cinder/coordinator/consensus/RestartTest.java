@@ -1,0 +1,163 @@
+package io.cinder.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.coordinator.consensus.SimulatedGroup.Member;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.testkit.SimulatedDisk;
+import io.cinder.testkit.SimulatedNetwork;
+import io.cinder.testkit.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestartTest {
+    private static final Duration LONG_WAIT = Duration.ofSeconds(20);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedNetwork network = simulation.getNetwork();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void keepsEntriesThroughPowerLossOnAllMembers(int memberCount) {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, memberCount);
+        long commitIndex = group.getCommitIndex();
+        group.getMembers().forEach(member -> member.process.failPower());
+        group.getMembers().forEach(Member::restart);
+        assertThat(group.waitForLeader().getAppliedIndex()).isEqualTo(commitIndex);
+    }
+
+    @Test
+    void waitsForDeadPeerInGroupOfThree() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        List<Member> followers = group.listFollowers();
+        followers.getFirst().process.kill();
+        followers.getLast().restart();
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
+        assertUnavailable(followers.getLast(), followers.getFirst().getAddress() + " UNREACHABLE");
+
+        followers.getFirst().restart();
+        group.commitEntries(1);
+    }
+
+    @Test
+    void restartsEveryMemberOfFiveWhileOneIsDead() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
+        List<Member> survivors = group.listFollowers();
+        group.waitForLeader().process.failPower();
+        for (Member member : survivors) {
+            member.restartWithEmptyDisk();
+            group.commitEntries(1);
+            group.waitUntilCaughtUp(member);
+        }
+        survivors.forEach(Member::restart);
+        group.commitEntries(1);
+    }
+
+    @Test
+    void discardsAcknowledgementThatRestartedMemberOfFiveForgot() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
+        Member leader = group.waitForLeader();
+        Member restarted = group.listFollowers().getFirst();
+        Member witness = group.listFollowers().getLast();
+        SimulatedDisk.Snapshot oldDisk = restarted.process.getDisk().takeSnapshot();
+        var acknowledged = new AtomicBoolean();
+        network.partition(List.of(leader.getAddress(), restarted.getAddress()));
+        leader.appendEntry(() -> acknowledged.set(true));
+        simulation.runFor(Duration.ofMillis(10));
+
+        network.isolate(leader.getAddress());
+        network.unblockLink(restarted.getAddress(), witness.getAddress());
+        restarted.restartWithDisk(oldDisk);
+        simulation.runFor(Duration.ofMillis(10));
+        network.unblockLink(leader.getAddress(), witness.getAddress());
+        network.unblockLink(witness.getAddress(), leader.getAddress());
+        simulation.runFor(LONG_WAIT);
+        assertThat(acknowledged).isFalse();
+    }
+
+    @Test
+    void createsNoNewClusterWhenTwoOfThreeDisksAreEmpty() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        List<Member> followers = group.listFollowers();
+        followers.forEach(Member::restartWithEmptyDisk);
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
+        assertUnavailable(followers.getFirst(), "cinder coordinator recover");
+    }
+
+    @Test
+    void refusesDiskOfAnotherMemberOrClusterWithoutChangingIt() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member member = group.getMembers().getFirst();
+        Member foreign =
+                SimulatedGroup.startGroup(new Simulation(2), 3).getMembers().getFirst();
+        for (Member owner : List.of(group.getMembers().getLast(), foreign)) {
+            member.restartWithDisk(owner.process.getDisk().takeSnapshot());
+            member.process.killAfterDiskOperations(0);
+            assertThat(simulation.await(member.log.getTermination()).getCode()).isEqualTo(ErrorCode.IDENTITY_MISMATCH);
+            assertThat(member.process.isRunning()).isTrue();
+            group.commitEntries(1);
+        }
+    }
+
+    @Test
+    void reportsFullDiskAndRejoinsOnceItHasSpace() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member member = group.waitForLeader();
+        member.process.getDisk().setCapacityBytes(0);
+        group.commitEntries(50);
+        assertUnavailable(member, "No space left on device");
+
+        member.process.getDisk().setCapacityBytes(Integer.MAX_VALUE);
+        group.waitUntilCaughtUp(member);
+    }
+
+    @Test
+    void servesNothingFromCorruptLogOfOnlyMemberUntilRecovered() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 1);
+        Member member = group.waitForLeader();
+        SimulatedDisk disk = member.process.getDisk();
+        disk.flipBit(
+                disk.listFiles().stream()
+                        .filter(path -> path.startsWith("log-"))
+                        .findFirst()
+                        .orElseThrow(),
+                40 * Byte.SIZE);
+        member.restart();
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
+        assertUnavailable(member, "DAMAGED");
+
+        member.recoverGroup();
+        group.commitEntries(1);
+    }
+
+    @Test
+    void recoversFromOneDiskAndRefusesDisksOfOldEpoch() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member survivor = group.waitForLeader();
+        List<Member> others = group.listFollowers();
+        others.forEach(member -> member.process.kill());
+        long commitIndex = group.getCommitIndex();
+
+        GroupRecovery.Result result = survivor.recoverGroup();
+        assertThat(result.lastLogIndex()).isEqualTo(commitIndex);
+        assertThat(result.cluster().epoch()).isEqualTo(1);
+        others.forEach(Member::restart);
+        for (Member member : others) {
+            assertThat(simulation.await(member.log.getTermination())).hasMessageContaining("epoch=1");
+        }
+
+        others.forEach(Member::restartWithEmptyDisk);
+        simulation.runFor(LONG_WAIT);
+        survivor.process.kill();
+        group.commitEntries(1);
+    }
+
+    private static void assertUnavailable(Member member, String expectedReason) {
+        assertThat(member.log.findUnavailableReason().orElseThrow()).contains(expectedReason);
+    }
+}

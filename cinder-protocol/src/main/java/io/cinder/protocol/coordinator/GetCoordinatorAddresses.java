@@ -1,0 +1,13 @@
+package io.cinder.protocol.coordinator;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.transport.Address;
+import java.util.List;
+
+/// Returns the committed members that any one coordinator knows, which may be out of date.
+@TypeId(13)
+public record GetCoordinatorAddresses() implements Request<GetCoordinatorAddresses.Response> {
+    /// @param logIndex the index of the last change to the members
+    public record Response(long logIndex, List<Address> addresses) {}
+}
