@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.cli.bench.BenchCommand;
 import io.cinder.cli.command.ClusterCommand;
+import io.cinder.cli.command.CoordinatorCommand;
 import io.cinder.cli.command.CredentialsCommand;
 import io.cinder.cli.command.DemoCommand;
 import io.cinder.cli.command.LoadCommand;
+import io.cinder.cli.command.NodeCommand;
 import io.cinder.cli.command.SqlCommand;
 import io.cinder.cli.compare.CompareCommand;
 import io.cinder.cli.support.Quantities;
@@ -36,6 +38,8 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             ClusterCommand.class,
+            CoordinatorCommand.class,
+            NodeCommand.class,
             LoadCommand.class,
             SqlCommand.class,
             DemoCommand.class,

@@ -1,0 +1,108 @@
+package io.cinder.server;
+
+import io.cinder.load.LoadConfig;
+import io.cinder.load.Loader;
+import io.cinder.load.push.PushService;
+import io.cinder.protocol.metadata.CachingMetadataClient;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.server.config.NodeOptions;
+import io.cinder.server.http.HttpServer;
+import io.cinder.server.http.Router;
+import io.cinder.server.mysql.MysqlServer;
+import io.cinder.server.push.PushRoutes;
+import io.cinder.server.sql.DdlExecutor;
+import io.cinder.server.sql.ShowExecutor;
+import io.cinder.server.sql.SqlRoutes;
+import io.cinder.server.sql.StatementService;
+import io.cinder.server.sql.UserExecutor;
+import io.cinder.sql.statement.DdlParser;
+import io.cinder.sql.statement.ShowParser;
+import io.cinder.sql.statement.UserParser;
+import io.cinder.storage.NodeRegistration;
+import io.cinder.storage.StorageConfig;
+import io.cinder.storage.StorageService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Assembles and runs a node process, on the main thread.
+public final class NodeServer {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+
+    private final ServerProcess process;
+    private final NodeOptions options;
+    private final NodeContext node;
+    private final StorageService storage;
+    private final Loader loader;
+
+    private NodeServer(ServerProcess process, NodeOptions options) {
+        this.process = process;
+        this.options = options;
+        Runtime machine = Runtime.getRuntime();
+        LoadConfig loadConfig = LoadConfig.forMachine(machine.maxMemory(), machine.availableProcessors());
+        node = process.callOnEventLoop(() -> registerNode(process, options));
+        storage = process.createOnEventLoop(() -> new StorageService(node, StorageConfig.DEFAULT, process.registry));
+        loader = process.createOnEventLoop(() -> new Loader(node, loadConfig, process.registry));
+    }
+
+    /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
+    public static void run(NodeOptions options) throws IOException {
+        ServerProcess.run(options, process -> new NodeServer(process, options).startServices());
+    }
+
+    private static CompletableFuture<NodeContext> registerNode(ServerProcess process, NodeOptions options) {
+        var metadata = new CachingMetadataClient(process.environment.scheduler(), process.coordinator);
+        return NodeRegistration.registerNode(
+                process.environment,
+                process.rpc,
+                process.coordinator,
+                metadata,
+                options.name,
+                options.getHttpPort(),
+                options.getRack());
+    }
+
+    private void startServices() throws IOException {
+        process.haltOnCompletion(storage.getTermination());
+        process.callOnEventLoop(storage::start);
+        process.callOnStop(storage::stop);
+        StatementService statements = createStatementService();
+        registerRoutes(process.router, statements);
+        // The client ports open last: every client retries a refused connection, but some drop a batch on HTTP 503.
+        process.closeOnStop(new MysqlServer(
+                process.getListenAddress(options.mysqlPort),
+                process.getTlsSocketFactory(),
+                statements,
+                process.authenticator));
+        HttpServer httpServer = process.startHttpServer();
+        process.closeOnStop(() -> httpServer.drainRequests(Duration.ofSeconds(options.drainTimeoutSeconds)));
+        LOG.info("{} is ready on httpPort={} and mysqlPort={}", options.name, options.getHttpPort(), options.mysqlPort);
+    }
+
+    private StatementService createStatementService() {
+        var statements = new StatementService(node, process.authenticator, process.registry);
+        statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
+        statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
+        statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
+        return statements;
+    }
+
+    private void registerRoutes(Router router, StatementService statements) {
+        new PushRoutes(process.createOnEventLoop(() -> new PushService(loader, process.registry)))
+                .registerRoutes(router);
+        new SqlRoutes(statements).registerRoutes(router);
+        new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);
+    }
+
+    /// A node can serve loads and queries only while it reaches the coordinator leader.
+    private CompletableFuture<Optional<String>> findUnavailableReason() {
+        return node.metadata()
+                .takeSnapshot(List.of(), StatusRoutes.HEALTH_TIMEOUT)
+                .handle((_, failure) ->
+                        failure == null ? Optional.empty() : Optional.of("No coordinator leader answers"));
+    }
+}

@@ -1,0 +1,90 @@
+package io.cinder.tests.sql;
+
+import static io.cinder.tests.sql.JdbcDriver.queryColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.client.CinderClient;
+import io.cinder.client.ClientConfig;
+import io.cinder.client.Push;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class AccessControlTest {
+    private static final String DENIED = "Access denied";
+
+    private final TestCluster cluster;
+    private final String database;
+
+    AccessControlTest(TestCluster cluster) {
+        this.cluster = cluster;
+        database = cluster.createDatabase("CREATE TABLE sales (n INT)", "CREATE TABLE salaries (n INT)");
+    }
+
+    @Test
+    void gatewayCanOnlyLoadItsTable() {
+        executeAsRoot("CREATE USER 'gateway'@'%' IDENTIFIED BY 'first'");
+        executeAsRoot("GRANT LOAD_PRIV ON sales TO gateway");
+        try (var gateway = new CinderClient(
+                ClientConfig.of(cluster.getLocalCluster().getClientConfig().nodeUrls(), "gateway", "first"))) {
+            gateway.pushBatch(Push.ofText(database, "sales", "a", "7\n"));
+            assertThatThrownBy(() -> gateway.pushBatch(Push.ofText(database, "salaries", "b", "7\n")))
+                    .hasMessageContaining(DENIED);
+            for (String sql : List.of(
+                    "SELECT * FROM sales",
+                    "EXPLAIN SELECT * FROM sales",
+                    "TRUNCATE TABLE sales",
+                    "DROP DATABASE " + database,
+                    "CREATE TABLE other (n INT)",
+                    "DESCRIBE salaries",
+                    "SHOW PARTITIONS FROM salaries",
+                    "GRANT ADMIN ON *.* TO gateway",
+                    "CREATE USER other IDENTIFIED BY 'x'",
+                    "SET PASSWORD FOR root = 'x'",
+                    "SHOW GRANTS FOR root",
+                    "SHOW USERS")) {
+                assertThatThrownBy(() -> gateway.executeStatement(database, sql), sql)
+                        .hasMessageContaining(DENIED);
+            }
+        }
+        assertThat(cluster.queryRows(database, "SELECT n FROM sales UNION ALL SELECT n FROM salaries"))
+                .containsExactly("7");
+    }
+
+    @Test
+    void changesApplyToAnOpenConnectionAsSoonAsTheyReturn() throws SQLException {
+        executeAsRoot("CREATE USER analyst IDENTIFIED BY 'first'");
+        executeAsRoot("GRANT SELECT ON sales TO analyst");
+        assertThatThrownBy(() -> JdbcDriver.MYSQL.connect(cluster, database, "analyst", "wrong"))
+                .hasMessageContaining(DENIED);
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, database, "analyst", "first")) {
+            assertThat(queryColumn(connection, "SELECT COUNT(*) FROM sales")).containsExactly("0");
+            assertThat(queryColumn(connection, "SHOW DATABASES")).containsExactly("information_schema", database);
+            assertThat(queryColumn(connection, "SELECT table_name FROM information_schema.columns"))
+                    .containsExactly("sales");
+            assertThatThrownBy(() -> queryColumn(connection, "SELECT n FROM sales WHERE n IN (SELECT n FROM salaries)"))
+                    .hasMessageContaining(DENIED);
+
+            executeAsRoot("REVOKE SELECT ON sales FROM analyst");
+            assertThatThrownBy(() -> queryColumn(connection, "SELECT COUNT(*) FROM sales"))
+                    .hasMessageContaining(DENIED);
+
+            executeAsRoot("ALTER USER analyst IDENTIFIED BY 'second'");
+            assertThatThrownBy(() -> queryColumn(connection, "SELECT 1")).hasMessageContaining("password has changed");
+        }
+        JdbcDriver.MYSQL.connect(cluster, "", "analyst", "second").close();
+        executeAsRoot("DROP USER analyst");
+        assertThatThrownBy(() -> JdbcDriver.MYSQL.connect(cluster, "", "analyst", "second"))
+                .hasMessageContaining(DENIED);
+    }
+
+    private void executeAsRoot(String sql) {
+        cluster.getClient().executeStatement(database, sql);
+    }
+}

@@ -1,0 +1,238 @@
+package io.cinder.tests.sql;
+
+import static io.cinder.tests.sql.JdbcDriver.queryColumn;
+import static io.cinder.tests.sql.JdbcDriver.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.support.RawRequest;
+import io.cinder.client.Push;
+import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.NativeTool;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// Unmodified MySQL clients get the values that were loaded, as HTTP clients do.
+@ExtendWith(SharedCluster.class)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MysqlClientsTest {
+    private static final String TEXT = "it's \\ ? é😀";
+    private static final List<Object> EXPECTED_ROW = List.of(
+            1,
+            true,
+            Long.MIN_VALUE,
+            0.1f,
+            1e300,
+            new BigDecimal("-12345678901234567890.120"),
+            LocalDate.of(2027, 1, 8),
+            LocalDateTime.parse("2027-01-08T10:20:30.000456"),
+            TEXT);
+    private static final int NUMBER_COUNT = 100_000;
+    private static final String ENDLESS_QUERY = "SELECT COUNT(*) FROM numbers a, numbers b WHERE a.n + b.n < 0";
+
+    private final TestCluster cluster;
+    private final String database;
+
+    MysqlClientsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        database = cluster.createDatabase("CREATE TABLE numbers (n INT)", """
+                CREATE TABLE samples (id INT NOT NULL COMMENT 'key', flag BOOLEAN, big BIGINT, ratio FLOAT, mass DOUBLE,
+                  amount DECIMAL(30,3), sold_on DATE, sold_at DATETIME, note VARCHAR(40)) DUPLICATE KEY (id)""");
+        cluster.getClient()
+                .pushBatch(Push.ofText(
+                        database,
+                        "samples",
+                        "samples",
+                        EXPECTED_ROW.stream().map(String::valueOf).collect(Collectors.joining(",")) + "\n2"
+                                + ",\\N".repeat(8)));
+        cluster.getClient()
+                .pushBatch(Push.ofText(
+                        database,
+                        "numbers",
+                        "numbers",
+                        IntStream.range(0, NUMBER_COUNT)
+                                .mapToObj(String::valueOf)
+                                .collect(Collectors.joining("\n"))));
+    }
+
+    @Test
+    void httpReturnsExactValues() {
+        assertThat(cluster.sendRequest(0, RawRequest.ofSql(database, "SELECT * FROM samples ORDER BY id"))
+                        .parseJson()
+                        .get("rows"))
+                .hasToString("""
+                [[1,true,-9223372036854775808,0.1,1.0E300,"-12345678901234567890.120","2027-01-08",\
+                "2027-01-08 10:20:30.000456","it's \\\\ ? é😀"],[2,null,null,null,null,null,null,null,null]]""");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void driverBindsAndReadsEveryType(JdbcDriver driver) throws SQLException {
+        String sql = """
+                SELECT * FROM samples WHERE id = ? AND flag = ? AND big = ? AND ratio = CAST(? AS FLOAT) AND mass = ?
+                  AND amount = ? AND sold_on = ? AND sold_at = ? AND note = ? OR id = 2 ORDER BY id LIMIT ?""";
+        try (Connection connection = driver.connect(cluster, database);
+                PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < EXPECTED_ROW.size(); index++) {
+                statement.setObject(index + 1, EXPECTED_ROW.get(index));
+            }
+            for (int limit : List.of(1, 2)) {
+                statement.setInt(EXPECTED_ROW.size() + 1, limit);
+                assertThat(readObjects(statement.executeQuery()))
+                        .isEqualTo(
+                                List.of(EXPECTED_ROW, Arrays.asList(2, null, null, null, null, null, null, null, null))
+                                        .subList(0, limit));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void driverReadsMetadata(JdbcDriver driver) throws SQLException {
+        try (Connection connection = driver.connect(cluster, "")) {
+            DatabaseMetaData metadata = connection.getMetaData();
+            assertThat(readRows(metadata.getCatalogs(), "TABLE_CAT")).contains(database);
+            assertThat(readRows(metadata.getTables(database, null, "%", new String[] {"TABLE"}), "TABLE_NAME"))
+                    .containsExactly("numbers", "samples");
+            assertThat(readRows(
+                            metadata.getColumns(database, null, "samples", "%"),
+                            "COLUMN_NAME",
+                            "DATA_TYPE",
+                            "COLUMN_SIZE",
+                            "IS_NULLABLE"))
+                    .hasSize(EXPECTED_ROW.size())
+                    .containsSubsequence(
+                            "id|" + Types.INTEGER + "|10|NO",
+                            "amount|" + Types.DECIMAL + "|30|YES",
+                            "note|" + Types.VARCHAR + "|40|YES");
+            assertThat(readRows(metadata.getIndexInfo(database, null, "samples", false, true), "COLUMN_NAME"))
+                    .containsExactly("id");
+            assertThat(readRows(metadata.getPrimaryKeys(database, null, "samples")))
+                    .isEmpty();
+            assertThat(readRows(metadata.getImportedKeys(database, null, "samples")))
+                    .isEmpty();
+            assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void connectionSurvivesErrorsAndLargeResults(JdbcDriver driver) throws SQLException {
+        try (Connection connection = driver.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            assertThatThrownBy(() -> queryColumn(connection, "SELECT * FROM missing"))
+                    .hasFieldOrPropertyWithValue("errorCode", 1146);
+            assertThat(queryColumn(connection, "SELECT n FROM numbers ORDER BY n"))
+                    .hasSize(NUMBER_COUNT)
+                    .isEqualTo(cluster.queryRows(database, "SELECT n FROM numbers ORDER BY n"));
+            statement.setMaxRows(3);
+            assertThat(readRows(statement.executeQuery("SELECT n FROM numbers")))
+                    .hasSize(3);
+            assertThat(queryColumn(connection, "EXPLAIN SELECT SUM(n) FROM numbers"))
+                    .isNotEmpty();
+            assertThat(connection.isValid(60)).isTrue();
+        }
+    }
+
+    @Test
+    void killAndTimeoutStopARunningQuery() throws SQLException {
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            // Connector/J implements its timeout with KILL QUERY on a second connection.
+            statement.setQueryTimeout(1);
+            assertThatThrownBy(() -> statement.executeQuery(ENDLESS_QUERY)).isInstanceOf(SQLTimeoutException.class);
+            statement.setQueryTimeout(0);
+            statement.execute("SET max_execution_time = 200");
+            assertThatThrownBy(() -> statement.executeQuery(ENDLESS_QUERY)).hasMessageContaining("TIMEOUT");
+            assertThat(readRows(statement.executeQuery("SHOW FULL PROCESSLIST"), "db", "Info"))
+                    .contains(database + "|SHOW FULL PROCESSLIST")
+                    .noneMatch(row -> row.contains(ENDLESS_QUERY));
+        }
+    }
+
+    @Test
+    void commandLineClientPrintsExactValues() throws IOException {
+        CommandOutput output = NativeTool.requireTool("mariadb")
+                .run(
+                        "--no-defaults",
+                        "--host=127.0.0.1",
+                        "--port=" + cluster.getNodes().getFirst().getMysqlPort(),
+                        "--user=root",
+                        "--password="
+                                + cluster.getLocalCluster().getClientConfig().password(),
+                        "--batch",
+                        "--raw",
+                        "--skip-column-names",
+                        "--execute=USE " + database + "; SHOW TABLES LIKE 's%'; SELECT * FROM samples ORDER BY id;");
+        assertThat(output.text().replace('\t', '|')).endsWith("""
+                samples
+                1|1|-9223372036854775808|0.1|1.0E300|-12345678901234567890.120|2027-01-08|2027-01-08 10:20:30.000456|%s
+                2|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL
+                """.formatted(TEXT));
+    }
+
+    @Test
+    void pythonDriverGetsTypedValues() throws IOException {
+        // Debian installs python3-pymysql for this interpreter, which may not be the first on the PATH.
+        NativeTool python = NativeTool.requireTool("/usr/bin/python3");
+        Assumptions.assumeTrue(
+                Boolean.parseBoolean(System.getenv("CI"))
+                        || python.run("-c", "import pymysql").exitCode() == 0,
+                "The Python module pymysql is not installed");
+        String script = """
+                import pymysql, sys
+                port, password, database = sys.argv[1:]
+                connection = pymysql.connect(
+                    host='127.0.0.1', port=int(port), user='root', password=password, database=database)
+                cursor = connection.cursor()
+                cursor.execute('SELECT big, amount, sold_at FROM samples WHERE id = %s', (1,))
+                print(cursor.fetchone())
+                connection.rollback()""";
+        String port = String.valueOf(cluster.getNodes().getFirst().getMysqlPort());
+        assertThat(python.run(
+                                "-c",
+                                script,
+                                port,
+                                cluster.getLocalCluster().getClientConfig().password(),
+                                database)
+                        .text())
+                .isEqualTo("(-9223372036854775808, Decimal('-12345678901234567890.120'), "
+                        + "datetime.datetime(2027, 1, 8, 10, 20, 30, 456))\n");
+    }
+
+    private static List<List<Object>> readObjects(ResultSet result) throws SQLException {
+        List<List<Object>> rows = new ArrayList<>();
+        while (result.next()) {
+            List<Object> row = new ArrayList<>();
+            for (Object expected : EXPECTED_ROW) {
+                Object value = result.getObject(row.size() + 1, expected.getClass());
+                row.add(result.wasNull() ? null : value);
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+}

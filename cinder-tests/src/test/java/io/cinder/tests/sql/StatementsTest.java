@@ -1,0 +1,103 @@
+package io.cinder.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.RawResponse;
+import io.cinder.client.Push;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(SharedCluster.class)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StatementsTest {
+    private final TestCluster cluster;
+    private final String database;
+
+    StatementsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        database = cluster.createDatabase("""
+                CREATE TABLE sales (sold_on DATE, amount DECIMAL(5,2) NOT NULL DEFAULT "1.5" COMMENT "it's net")
+                PARTITION BY date_trunc('month', sold_on) DISTRIBUTED BY HASH (amount) BUCKETS 2""");
+    }
+
+    @Test
+    void removesOnlyTheNamedPartitions() {
+        cluster.getClient()
+                .pushBatch(Push.ofText(database, "sales", "a", "2027-01-08,1\n2027-02-01,2\n2027-03-31,4\n\\N,8\n"));
+        assertThat(queryRows("SHOW PARTITIONS FROM sales"))
+                .map(row -> row.substring(0, row.indexOf('|')))
+                .containsExactly("pdefault", "p202701", "p202702", "p202703");
+        assertThat(queryRows("SHOW TABLETS FROM sales WHERE PartitionName = 'p202701'"))
+                .hasSize(2);
+        executeStatement("ALTER TABLE sales DROP PARTITION p202701");
+        executeStatement("TRUNCATE TABLE sales PARTITION (p202703)");
+        assertThat(queryRows("SELECT SUM(amount) FROM sales")).containsExactly("10.00");
+        executeStatement("TRUNCATE TABLE sales");
+        assertThat(queryRows("SELECT COUNT(*) FROM sales")).containsExactly("0");
+    }
+
+    @Test
+    void showCreateTableReproducesTheTable() {
+        String original = queryRows("SHOW CREATE TABLE sales").getFirst();
+        String copy = cluster.createDatabase(original.substring("sales|".length()));
+        assertThat(cluster.queryRows(copy, "SHOW CREATE TABLE sales")).containsExactly(original);
+        assertThat(cluster.queryRows(copy, "DESCRIBE sales"))
+                .containsExactly("sold_on|date|YES|DUP|null|", "amount|decimal(5,2)|NO|DUP|1.50|");
+    }
+
+    @Test
+    void everyNodeSeesDdlAsSoonAsItReturns() {
+        for (String ddl : List.of("CREATE TABLE transient LIKE sales", "DROP TABLE transient")) {
+            executeStatement(ddl);
+            for (int nodeIndex = 0; nodeIndex < cluster.getNodes().size(); nodeIndex++) {
+                RawResponse response =
+                        cluster.sendRequest(nodeIndex, RawRequest.ofSql(database, "SHOW TABLES LIKE 'transient'"));
+                assertThat(response.parseJson().get("rows")).hasSize(ddl.startsWith("CREATE") ? 1 : 0);
+            }
+        }
+    }
+
+    @Test
+    void listsNodesAndVariables() {
+        assertThat(queryRows("SHOW BACKENDS")).hasSameSizeAs(cluster.getNodes());
+        assertThat(queryRows("SHOW VARIABLES LIKE 'query\\_%'")).containsExactly("query_timeout|300");
+        assertThat(queryRows("SELECT @@session.use_fix_replica, DATABASE()")).containsExactly("-1|" + database);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DELETE FROM sales                                        | 400 | DELETE is not supported
+            BACKUP SNAPSHOT a.b TO c                                 | 400 | BACKUP is not supported
+            SELEC 1                                                  | 400 | expected a statement
+            DROP TABLE sales, other                                  | 400 | expected the end of the statement
+            TRUNCATE TABLE sales PARTITION (p2027)                   | 404 | Unknown partition
+            CREATE TABLE sales (a INT)                               | 409 | already exists
+            CREATE TABLE t (a TINYINT DEFAULT '300')                 | 400 | Invalid DEFAULT
+            CREATE TABLE t (a INT) PROPERTIES ('colocate_with'='g')  | 400 | colocate_with
+            CREATE TABLE t (a INT) PROPERTIES ('time_zone'='Mars')   | 400 | time_zone
+            CREATE DATABASE information_schema                       | 403 | read-only
+            SET sql_mode = 'ANSI_QUOTES'                             | 400 | Cannot set sql_mode
+            SET missing = 1                                          | 400 | Unknown system variable
+            USE missing                                              | 404 | Unknown database
+            """)
+    void refusesStatementWithItsCause(String sql, int expectedStatus, String expectedMessage) {
+        RawResponse response = cluster.sendRequest(0, RawRequest.ofSql(database, sql));
+        assertThat(response.parseJson().at("/error/message").asText()).contains(expectedMessage);
+        assertThat(response.status()).isEqualTo(expectedStatus);
+    }
+
+    private void executeStatement(String sql) {
+        cluster.getClient().executeStatement(database, sql);
+    }
+
+    private List<String> queryRows(String sql) {
+        return cluster.queryRows(database, sql);
+    }
+}

@@ -1,0 +1,93 @@
+package io.cinder.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.cluster.TemporaryCluster;
+import io.cinder.cli.support.Waits;
+import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.NativeTool;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void servesLoadsAndQueriesOnlyOverTls() throws IOException, SQLException {
+        NativeTool curl = NativeTool.requireTool("curl");
+        String certificateFile = directory.resolve("certificate.pem").toString();
+        try (TemporaryCluster temporary = TemporaryCluster.create(createOptions(certificateFile))) {
+            temporary.getCluster().launchAll();
+            LocalProcess node = temporary.getCluster().getNodes().getFirst();
+            Waits.waitUntil(
+                    "the node is ready",
+                    TestCluster.TIMEOUT,
+                    () -> node.readLogTail().contains("is ready on"));
+            String password = temporary.getCluster().getClientConfig().password();
+            String jdbcUrl = "jdbc:mariadb://127.0.0.1:" + node.getMysqlPort() + "/";
+
+            assertThat(node.isReady()).as("/health answers without TLS").isFalse();
+            assertThatThrownBy(() -> DriverManager.getConnection(jdbcUrl, "root", password))
+                    .hasMessageContaining("requires TLS");
+            try (Connection connection = DriverManager.getConnection(
+                    jdbcUrl + "?sslMode=verify-full&serverSslCert=" + certificateFile, "root", password)) {
+                connection.createStatement().execute("CREATE DATABASE secure");
+                connection
+                        .createStatement()
+                        .execute("CREATE TABLE secure.numbers (n INT) PROPERTIES ('replication_num' = '1')");
+                CommandOutput push = curl.run(
+                        "--cacert",
+                        certificateFile,
+                        "--noproxy",
+                        "*",
+                        "--user",
+                        "root:" + password,
+                        "-XPUT",
+                        "--data",
+                        "42",
+                        "https://127.0.0.1:%d/api/secure/numbers/loads/a"
+                                .formatted(node.getHttpUrl().getPort()));
+                assertThat(push.text()).contains("Success");
+                assertThat(JdbcDriver.queryColumn(connection, "SELECT n FROM secure.numbers"))
+                        .containsExactly("42");
+            }
+        }
+    }
+
+    private ClusterOptions createOptions(String certificateFile) throws IOException {
+        String keyFile = directory.resolve("key.pem").toString();
+        CommandOutput output = NativeTool.requireTool("openssl")
+                .run(
+                        "req",
+                        "-x509",
+                        "-nodes",
+                        "-subj",
+                        "/CN=cinder",
+                        "-addext",
+                        "subjectAltName=IP:127.0.0.1",
+                        "-keyout",
+                        keyFile,
+                        "-out",
+                        certificateFile);
+        assertThat(output.exitCode()).as(output.text()).isZero();
+        var options = new ClusterOptions();
+        options.nodeCount = 1;
+        options.coordinatorCount = 1;
+        options.nodeHeapMebibytes = 512;
+        options.nodeSettings = Map.of(
+                "tls-certificate-file", certificateFile, "tls-key-file", keyFile, "tls-ca-file", certificateFile);
+        options.coordinatorSettings = options.nodeSettings;
+        return options;
+    }
+}
