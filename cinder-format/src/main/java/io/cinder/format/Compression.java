@@ -20,6 +20,9 @@ public enum Compression {
     LZ4(4 << 20),
     BZIP2(2 << 20);
 
+    /// Bounds the native memory of a stream to 32 MiB, which covers every compression level up to 20.
+    private static final int MAX_ZSTD_WINDOW_BITS = 25;
+
     private final int maxBlockBytes;
 
     Compression(int maxBlockBytes) {
@@ -42,7 +45,8 @@ public enum Compression {
                         .setDecompressConcatenated(true)
                         .get();
             case DEFLATE -> new ZlibInputStream(source);
-            case ZSTD -> new ZstdInputStreamNoFinalizer(source, RecyclingBufferPool.INSTANCE);
+            case ZSTD ->
+                new ZstdInputStreamNoFinalizer(source, RecyclingBufferPool.INSTANCE).setLongMax(MAX_ZSTD_WINDOW_BITS);
             case LZ4 -> new LZ4FrameInputStream(source);
             case BZIP2 -> new BZip2CompressorInputStream(source, true);
         };

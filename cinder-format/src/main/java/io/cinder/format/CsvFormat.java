@@ -31,7 +31,7 @@ final class CsvFormat implements TextFormat {
 
     @Override
     public BoundaryFinder createBoundaryFinder() {
-        return new CsvBoundaryFinder(positionalLayout, options.skippedLineCount(), options.headerLineCount());
+        return new CsvBoundaryFinder(positionalLayout, true);
     }
 
     @Override
@@ -50,15 +50,19 @@ final class CsvFormat implements TextFormat {
     private final class CsvBoundaryFinder implements BoundaryFinder {
         private final CsvPreamble preamble;
         private CsvLayout layout;
+        private boolean needsSpacingCheck;
 
-        CsvBoundaryFinder(CsvLayout layout, int skippedLineCount, int headerLineCount) {
+        CsvBoundaryFinder(CsvLayout layout, boolean atInputStart) {
             this.layout = layout;
-            preamble = new CsvPreamble(options.csvSyntax(), skippedLineCount, headerLineCount);
+            preamble = atInputStart
+                    ? new CsvPreamble(options.csvSyntax(), options.skippedLineCount(), options.headerLineCount())
+                    : new CsvPreamble(options.csvSyntax(), 0, 0);
+            needsSpacingCheck = atInputStart && !options.trimSpaceDeclared();
         }
 
         @Override
         public BoundaryFinder createSplitFinder() {
-            return new CsvBoundaryFinder(layout, 0, 0);
+            return new CsvBoundaryFinder(layout, false);
         }
 
         @Override
@@ -71,10 +75,12 @@ final class CsvFormat implements TextFormat {
                     return new Records(recordStart, recordStart, layout);
                 }
             }
-            return new Records(
-                    recordStart,
-                    last ? end : CsvBoundaries.findLastBoundary(options.csvSyntax(), buffer, recordStart, end),
-                    layout);
+            int recordEnd = last ? end : CsvBoundaries.findLastBoundary(options.csvSyntax(), buffer, recordStart, end);
+            if (needsSpacingCheck && recordEnd > recordStart) {
+                needsSpacingCheck = false;
+                layout.checkSpacing(columns, buffer, recordStart, recordEnd, last);
+            }
+            return new Records(recordStart, recordEnd, layout);
         }
 
         private void applyHeader() {

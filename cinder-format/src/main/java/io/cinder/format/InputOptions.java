@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The options that say how to read a load's input, with all defaults applied. `docs/input-formats.md` lists them.
 ///
+/// @param trimSpaceDeclared whether the request sets `trim_space`, to either value
 /// @param skippedLineCount the CSV lines to skip, before the header if there is one
 /// @param headerLineCount 0, 1 for `csv_with_names`, or 2 for `csv_with_names_and_types`
 /// @param fieldNames the plain names in `columns`; empty if the fields are the table's columns
@@ -28,6 +29,7 @@ public record InputOptions(
         Compression compression,
         Charset encoding,
         CsvSyntax csvSyntax,
+        boolean trimSpaceDeclared,
         int skippedLineCount,
         int headerLineCount,
         List<String> fieldNames,

@@ -60,6 +60,7 @@ final class InputOptionsParser {
                 reader.parseOption(Charset::forName, "a character set such as UTF-16 or windows-1252", "encoding")
                         .orElse(UTF_8),
                 parseCsvSyntax(),
+                reader.findFlag("trim_space").isPresent(),
                 reader.findCount("skip_lines", "skip_header").orElse(0),
                 Math.max(CSV_FORMAT_NAMES.indexOf(formatName), 0),
                 columns.fieldNames(),

@@ -169,6 +169,16 @@ class CsvTest {
     }
 
     @Test
+    void asksWhetherASpaceAfterEverySeparatorIsText() {
+        assertThatThrownBy(() -> parse(createPlan(STRINGS), "a, b, c")).hasMessageContaining("set trim_space");
+        assertThat(parse(createPlan(STRINGS, "trim_space=true"), "a, b, c").getValidRows())
+                .containsExactly(List.of("a", "b", "c"));
+        assertThat(parse(createPlan(STRINGS, "trim_space=false"), "a, b, c").getValidRows())
+                .containsExactly(List.of("a", " b", " c"));
+        assertThat(parse(createPlan(STRINGS), "a, b,c").getValidRows()).containsExactly(List.of("a", " b", "c"));
+    }
+
+    @Test
     void appliesSyntaxOptions() {
         assertThat(readRows("1||a|b\u0002\u00032||c", "column_separator=||", "row_delimiter=\\x0203"))
                 .isEqualTo("[[1, a|b], [2, c]]");

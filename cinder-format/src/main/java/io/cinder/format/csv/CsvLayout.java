@@ -1,17 +1,51 @@
 package io.cinder.format.csv;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.value.Excerpts;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /// The fields of a CSV record.
 ///
 /// @param optionalFieldCount the number of trailing fields that a record may omit, all together
 public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFieldCount) implements Tokenizer.Factory {
+    /// The fields of one row can all start with a space by chance, but not those of many.
+    private static final int SPACING_SAMPLE_COUNT = 1_000;
+
     @Override
     public Tokenizer createTokenizer(FieldTable table, RejectionLog rejections) {
         return new CsvTokenizer(this, table, rejections);
+    }
+
+    /// Fails if the first records have a space after each of several separators, and a string would keep one.
+    public void checkSpacing(List<Column> columns, byte[] buffer, int start, int end, boolean last) {
+        CsvCursor cursor = new CsvCursor(syntax);
+        cursor.setInput(buffer, start, end);
+        int spaceCount = 0;
+        while (spaceCount < SPACING_SAMPLE_COUNT && cursor.getPosition() < end) {
+            if (cursor.readField() == CsvCursor.Terminator.SEPARATOR) {
+                if (cursor.getPosition() == end || buffer[cursor.getPosition()] != ' ') {
+                    return;
+                }
+                spaceCount++;
+            }
+        }
+        boolean affectsString = IntStream.range(0, columns.size())
+                .anyMatch(index -> mapping.fieldByColumn()[index] > 0
+                        && columns.get(index).type().getPhysicalType() == PhysicalType.STRING);
+        if (affectsString && spaceCount >= (last ? 2 : SPACING_SAMPLE_COUNT) && getRequiredFieldCount() > 2) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "The rows '%s' have a space after every separator; set trim_space to true to remove the spaces, or to false to store them"
+                            .formatted(Excerpts.formatBytes(buffer, start, cursor.getPosition())));
+        }
     }
 
     int getRequiredFieldCount() {
