@@ -8,6 +8,7 @@
     </encoder>
   </appender>
   <logger name="org.apache" level="WARN"/>
+  <logger name="io.microraft" level="ERROR"/>
   <root level="INFO">
     <appender-ref ref="stderr"/>
   </root>

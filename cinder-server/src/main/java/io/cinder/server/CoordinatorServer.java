@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.coordinator.Coordinator;
 import io.cinder.coordinator.CoordinatorConfig;
+import io.cinder.coordinator.OfflineStateMachine;
 import io.cinder.coordinator.consensus.ConsensusConfig;
+import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.coordinator.consensus.GroupSettings;
 import io.cinder.coordinator.consensus.RaftReplicatedLog;
 import io.cinder.coordinator.store.RocksDbStore;
+import io.cinder.core.runtime.system.LocalDisk;
 import io.cinder.protocol.transport.Address;
 import io.cinder.server.config.CoordinatorOptions;
 import java.io.IOException;
@@ -26,6 +29,15 @@ public final class CoordinatorServer {
                 options.name,
                 options.getAdvertisedAddress());
         ServerProcess.run(options, process -> startServices(process, options));
+    }
+
+    /// Makes this stopped coordinator the only voter of a new cluster epoch.
+    public static GroupRecovery.Result recoverGroup(CoordinatorOptions options) throws IOException {
+        try (LocalDisk disk = LocalDisk.open(options.dataDirectory);
+                var store = new RocksDbStore(options.dataDirectory)) {
+            return GroupRecovery.recoverGroup(
+                    disk, store, new OfflineStateMachine(store), new GroupSettings(options.name, options.coordinators));
+        }
     }
 
     private static void startServices(ServerProcess process, CoordinatorOptions options) throws IOException {

@@ -10,11 +10,13 @@ import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
 import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.PushRoutes;
+import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
 import io.cinder.server.sql.ShowExecutor;
 import io.cinder.server.sql.SqlRoutes;
 import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
+import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.UserParser;
@@ -85,6 +87,7 @@ public final class NodeServer {
 
     private StatementService createStatementService() {
         var statements = new StatementService(node, process.authenticator, process.registry);
+        statements.registerFamily(CoordinatorStatement::parseStatement, new CoordinatorExecutor());
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));

@@ -3,13 +3,17 @@ package io.cinder.coordinator.consensus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.DiskFile;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.TrafficClass;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /// Serves the files of a checkpoint to a follower, on workers. A request fails once a newer snapshot has replaced it.
@@ -46,7 +50,7 @@ final class CheckpointSource {
 
     CompletableFuture<Manifest> listFiles(ListFiles request, long generation) {
         String directory = CheckpointDirectories.getSnapshotPath(request.snapshotIndex());
-        return context.runInBackground(() -> {
+        return readCheckpoint(() -> {
             Map<String, Long> sizesByName = new LinkedHashMap<>();
             for (String fileName : disk.listDirectory(directory)) {
                 try (DiskFile file = disk.openFile(resolveFile(directory, fileName))) {
@@ -59,13 +63,24 @@ final class CheckpointSource {
 
     CompletableFuture<FileChunk> readFile(ReadFile request) {
         String directory = CheckpointDirectories.getSnapshotPath(request.snapshotIndex());
-        return context.runInBackground(() -> {
+        return readCheckpoint(() -> {
             try (DiskFile file = disk.openFile(resolveFile(directory, request.fileName()))) {
                 long remainingBytes = file.getSizeBytes() - request.offset();
                 ByteBuffer bytes = ByteBuffer.allocate(
                         Math.clamp(remainingBytes, 1, context.config().transferChunkBytes()));
                 file.readFully(request.offset(), bytes);
                 return new FileChunk(bytes.flip());
+            }
+        });
+    }
+
+    private <T> CompletableFuture<T> readCheckpoint(Callable<T> reader) {
+        return context.runInBackground(() -> {
+            try {
+                return reader.call();
+            } catch (IOException failure) {
+                throw new CinderException(
+                        ErrorCode.DISK_FAILURE, "The checkpoint was replaced or is unreadable: " + failure, failure);
             }
         });
     }

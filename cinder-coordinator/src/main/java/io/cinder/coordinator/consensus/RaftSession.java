@@ -24,9 +24,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// One MicroRaft node of an admitted member. Confined to the event loop.
 final class RaftSession implements RaftExecutor.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftSession.class);
+
     /// Receives the events that end a session.
     interface Listener {
         void onDiskFailure(CinderException failure);
@@ -49,6 +53,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final LogCompactor compactor;
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     private LogPosition minimumPosition;
+    private int loggedTerm;
 
     RaftSession(
             MemberContext context,
@@ -174,6 +179,10 @@ final class RaftSession implements RaftExecutor.Listener {
 
     @Override
     public void onTaskFinished() {
+        if (node.getLeaderEndpoint() != null && node.state().term() != loggedTerm) {
+            loggedTerm = node.state().term();
+            LOG.info("The leader of term={} is {}", loggedTerm, node.getLeaderEndpoint());
+        }
         stateMachine.updateLeadership();
     }
 

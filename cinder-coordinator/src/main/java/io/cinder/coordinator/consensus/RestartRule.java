@@ -122,12 +122,14 @@ final class RestartRule {
 
     /// A member that lost its disk finds a peer with entries, or one that does not reply, so it never creates a group.
     private boolean isNewGroup(MemberList list) {
+        // A damaged disk may hold the only data of a cluster, unless an intact one shows that there never was any.
+        boolean hasIntactPeer = list.voters().stream().anyMatch(this::isIntact);
         return local.diskState() == DiskState.EMPTY
                 && list.equals(settings.createInitialMembers())
                 && list.voters().stream().allMatch(this::hasReplied)
                 && cluster == null
                 && statuses.stream()
-                        .allMatch(status -> status.diskState() != DiskState.DAMAGED
+                        .allMatch(status -> (status.diskState() != DiskState.DAMAGED || hasIntactPeer)
                                 && status.lastPosition().equals(LogPosition.ZERO)
                                 && status.initialMembers().equals(list));
     }

@@ -1,0 +1,50 @@
+package io.cinder.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.CommandProcessor;
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.protocol.membership.ClusterIdentity;
+import java.util.Optional;
+
+/// The replicated state without any service above it, for recovery of a stopped coordinator. It is for one thread.
+public final class OfflineStateMachine implements StateMachine {
+    private final KeyValueStore store;
+    private CommandProcessor processor;
+
+    public OfflineStateMachine(KeyValueStore store) {
+        this.store = store;
+        reloadState();
+    }
+
+    @Override
+    public Object applyEntry(long logIndex, byte[] entry) {
+        return processor.applyEntry(logIndex, entry);
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return processor.getStore().getLogIndex();
+    }
+
+    @Override
+    public void startEpoch(long logIndex) {
+        processor.applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
+    }
+
+    @Override
+    public Optional<ClusterIdentity> findClusterIdentity() {
+        return processor.getStore().findClusterIdentity();
+    }
+
+    @Override
+    public void reloadState() {
+        processor = ClusterState.loadState(store, CoordinatorConfig.DEFAULT).processor();
+    }
+
+    @Override
+    public void onLeadershipChange(boolean leader) {
+        checkState(!leader, "A stopped coordinator cannot lead");
+    }
+}
