@@ -18,5 +18,9 @@
       <artifactId>cinder-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.calcite</groupId>
+      <artifactId>calcite-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,8 @@ import io.cinder.load.Loader;
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.engine.DistributedQueryEngine;
+import io.cinder.query.engine.QueryConfig;
 import io.cinder.server.config.NodeOptions;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
@@ -12,12 +14,17 @@ import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.PushRoutes;
 import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
+import io.cinder.server.sql.InformationSchema;
+import io.cinder.server.sql.QueryExecutor;
+import io.cinder.server.sql.SessionExecutor;
 import io.cinder.server.sql.ShowExecutor;
 import io.cinder.server.sql.SqlRoutes;
 import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
 import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.DdlParser;
+import io.cinder.sql.statement.QueryStatement;
+import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.UserParser;
 import io.cinder.storage.NodeRegistration;
@@ -40,6 +47,7 @@ public final class NodeServer {
     private final NodeContext node;
     private final StorageService storage;
     private final Loader loader;
+    private final DistributedQueryEngine engine;
 
     private NodeServer(ServerProcess process, NodeOptions options) {
         this.process = process;
@@ -49,6 +57,8 @@ public final class NodeServer {
         node = process.callOnEventLoop(() -> registerNode(process, options));
         storage = process.createOnEventLoop(() -> new StorageService(node, StorageConfig.DEFAULT, process.registry));
         loader = process.createOnEventLoop(() -> new Loader(node, loadConfig, process.registry));
+        engine = process.createOnEventLoop(() ->
+                new DistributedQueryEngine(node, storage.getReplicaReader(), QueryConfig.DEFAULT, process.registry));
     }
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
@@ -69,6 +79,7 @@ public final class NodeServer {
     }
 
     private void startServices() throws IOException {
+        Thread.ofPlatform().name("query-warm-up").daemon().start(engine::warmUp);
         process.haltOnCompletion(storage.getTermination());
         process.callOnEventLoop(storage::start);
         process.callOnStop(storage::stop);
@@ -88,9 +99,14 @@ public final class NodeServer {
     private StatementService createStatementService() {
         var statements = new StatementService(node, process.authenticator, process.registry);
         statements.registerFamily(CoordinatorStatement::parseStatement, new CoordinatorExecutor());
+        var queries = new QueryExecutor(engine);
+        statements.registerFamily(QueryStatement::parseStatement, queries);
+        statements.registerFamily(
+                SessionParser::parseStatement, new SessionExecutor(statements.getSessions(), queries));
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
+        new InformationSchema(engine, node.metadata(), process.authenticator).registerTables();
         return statements;
     }
 

@@ -1,0 +1,234 @@
+package io.cinder.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.ClusterSnapshot;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.QueryDescription;
+import io.cinder.query.QueryEngine;
+import io.cinder.query.QueryResult;
+import io.cinder.query.QuerySession;
+import io.cinder.query.ResultColumn;
+import io.cinder.query.SystemTable;
+import io.cinder.query.operator.ExecutionContext;
+import io.cinder.query.operator.OperatorFactory;
+import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.plan.PlanFormatter;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.query.routing.ScanRouter;
+import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.routing.TabletSelector;
+import io.cinder.query.scan.ScanService;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.planner.LogicalPlan;
+import io.cinder.sql.planner.LogicalPlanner;
+import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.SourceTable;
+import io.cinder.sql.statement.StatementTemplate;
+import io.cinder.storage.replica.ReplicaReader;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Plans each query, takes its snapshot and starts it. Create it on the event loop; then it is thread-safe.
+public final class DistributedQueryEngine implements QueryEngine {
+    private static final String WARM_UP_QUERY =
+            "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
+
+    /// @param tables the stored tables by qualified name
+    private record ResolvedQuery(LogicalPlan plan, long snapshotIndex, Map<String, TableSnapshot> tables) {}
+
+    private record CatalogPlan(Catalog catalog, LogicalPlan plan) {}
+
+    private final Environment environment;
+    private final MetadataClient metadata;
+    private final QueryMemoryPool memoryPool;
+    private final ScanRouter router;
+    private final Histogram durations;
+    private final SystemTableRegistry systemTables = new SystemTableRegistry();
+    private final PlanCache plans = new PlanCache(systemTables);
+
+    /// Also starts to serve the scans of other nodes.
+    public DistributedQueryEngine(
+            NodeContext node, ReplicaReader replicas, QueryConfig config, PrometheusRegistry registry) {
+        environment = node.environment();
+        metadata = node.metadata();
+        memoryPool = new QueryMemoryPool(config.maxTotalMemoryBytes(), config.maxQueryMemoryBytes());
+        router = new ScanRouter(environment, node.rpc(), metadata::findCachedNode, config.routing(), registry);
+        new ScanService(environment, replicas, config.scan(), memoryPool, registry).registerHandlers(node.rpc());
+        durations = Histogram.builder()
+                .name("cinder_query_duration_seconds")
+                .help("Time from planning until the result is closed")
+                .classicOnly()
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("cinder_query_memory_bytes")
+                .help("Memory of hash tables and sort buffers")
+                .callback(callback -> callback.call((double) memoryPool.getUsedBytes()))
+                .register(registry);
+    }
+
+    /// Loads Calcite's classes, which would otherwise delay the first query by seconds. Blocks.
+    public void warmUp() {
+        var table = new SourceTable("d", "t", List.of(new Column(0, "a", DataType.INT, true)));
+        LogicalPlanner.planQuery(NormalizedQuery.of(WARM_UP_QUERY, List.of()), table.databaseName(), List.of(table));
+    }
+
+    @Override
+    public void registerSystemTable(SystemTable table) {
+        systemTables.registerTable(table);
+    }
+
+    @Override
+    public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
+        var deadline = new QueryDeadline(environment.scheduler(), session);
+        NormalizedQuery query = NormalizedQuery.of(sql, parameters);
+        ResolvedQuery resolved = resolveQuery(query, session, deadline);
+        Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> TabletSelector.selectTablets(
+                requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
+        PlanNode root = createPhysicalPlan(
+                query,
+                resolved.plan(),
+                session,
+                gather -> selectTablets.apply(gather).size());
+
+        var context = new ExecutionContext(memoryPool, deadline::checkActive);
+        List<GatherOperator> gathers = new ArrayList<>();
+        var factory = new OperatorFactory(context, source -> {
+            if (source instanceof PlanNode.Gather gather) {
+                gathers.add(new GatherOperator(
+                        environment.scheduler(), router, gather, selectTablets.apply(gather), deadline));
+                return gathers.getLast();
+            }
+            return systemTables.openTable((PlanNode.SystemScan) source, session);
+        });
+        return new RunningQuery(
+                describeColumns(query, resolved.plan(), root),
+                resolved.snapshotIndex(),
+                () -> factory.createOperator(root),
+                () -> {
+                    gathers.forEach(GatherOperator::close);
+                    context.close();
+                    durations.observe(
+                            Unit.nanosToSeconds(deadline.getElapsedTime().toNanos()));
+                });
+    }
+
+    @Override
+    public QueryDescription describeQuery(String sql, QuerySession session) {
+        int parameterCount = new StatementTemplate(sql).getParameterCount();
+        NormalizedQuery query = NormalizedQuery.of(sql, Arrays.asList(new Object[parameterCount]));
+        LogicalPlan plan = planQuery(query, session, new QueryDeadline(environment.scheduler(), session))
+                .plan();
+        return new QueryDescription(
+                describeColumns(query, plan, createPhysicalPlan(query, plan, session, _ -> 0)), parameterCount);
+    }
+
+    /// Plans with the cached catalog, and starts again if the snapshot shows that one of the tables has changed.
+    private ResolvedQuery resolveQuery(NormalizedQuery query, QuerySession session, QueryDeadline deadline) {
+        while (true) {
+            CatalogPlan planned = planQuery(query, session, deadline);
+            List<SourceTable> tables = getStoredTables(planned.plan());
+            if (tables.isEmpty()) {
+                return new ResolvedQuery(planned.plan(), 0, Map.of());
+            }
+            List<TableDescriptor> descriptors = findDescriptors(planned.catalog(), tables);
+            ClusterSnapshot snapshot = takeSnapshot(Lists.transform(descriptors, TableDescriptor::id), deadline);
+            if (descriptors.equals(findDescriptors(snapshot.catalog(), tables))) {
+                Map<String, TableSnapshot> snapshots = new HashMap<>();
+                for (int index = 0; index < tables.size(); index++) {
+                    snapshots.put(
+                            tables.get(index).getQualifiedName(),
+                            requireNonNull(
+                                    snapshot.tables().get(descriptors.get(index).id())));
+                }
+                return new ResolvedQuery(planned.plan(), snapshot.logIndex(), snapshots);
+            }
+        }
+    }
+
+    private CatalogPlan planQuery(NormalizedQuery query, QuerySession session, QueryDeadline deadline) {
+        Catalog catalog = metadata.getCachedCatalog();
+        LogicalPlan plan;
+        try {
+            plan = plans.getPlan(query, session.database(), catalog);
+        } catch (CinderException failure) {
+            // An unknown name may be newer than the cached catalog.
+            Catalog current = failure.getCode() == ErrorCode.SYNTAX_ERROR
+                    ? catalog
+                    : takeSnapshot(List.of(), deadline).catalog();
+            if (current.version() == catalog.version()) {
+                throw failure;
+            }
+            catalog = current;
+            plan = plans.getPlan(query, session.database(), catalog);
+        }
+        getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
+        return new CatalogPlan(catalog, plan);
+    }
+
+    private ClusterSnapshot takeSnapshot(List<TableId> tableIds, QueryDeadline deadline) {
+        return deadline.awaitResult(metadata.takeSnapshot(tableIds, deadline.checkActive()));
+    }
+
+    private List<SourceTable> getStoredTables(LogicalPlan plan) {
+        return plan.tables().stream()
+                .filter(table -> !systemTables.containsTable(table))
+                .toList();
+    }
+
+    private static List<TableDescriptor> findDescriptors(Catalog catalog, List<SourceTable> tables) {
+        return tables.stream()
+                .flatMap(table -> catalog.findTable(table.databaseName(), table.name()).stream())
+                .toList();
+    }
+
+    private PlanNode createPhysicalPlan(
+            NormalizedQuery query,
+            LogicalPlan plan,
+            QuerySession session,
+            ToIntFunction<PlanNode.Gather> countTablets) {
+        var binder =
+                new ExpressionBinder(session.timeZone(), environment.wallClock().instant());
+        PlanNode root =
+                new PhysicalPlanner(binder, query.constants(), systemTables::containsTable).translateNode(plan.root());
+        if (!query.isExplain()) {
+            return root;
+        }
+        List<PlanNode> lines = PlanFormatter.formatPlan(root, countTablets).stream()
+                .<PlanNode>map(
+                        line -> new PlanNode.Project(new PlanNode.SingleRow(), List.of(Expression.Constant.of(line))))
+                .toList();
+        return new PlanNode.UnionAll(lines, List.of(DataType.STRING));
+    }
+
+    private static List<ResultColumn> describeColumns(NormalizedQuery query, LogicalPlan plan, PlanNode root) {
+        List<String> names = query.isExplain() ? List.of("Explain String") : plan.getColumnNames(query);
+        List<DataType> types = root.getTypes();
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> new ResultColumn(names.get(index), types.get(index), plan.isNullable(index)))
+                .toList();
+    }
+}

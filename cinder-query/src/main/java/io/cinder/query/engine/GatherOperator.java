@@ -1,0 +1,59 @@
+package io.cinder.query.engine;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.DataType;
+import io.cinder.query.operator.Operator;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.query.routing.DistributedScan;
+import io.cinder.query.routing.ScanRouter;
+import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.scan.BatchCodec;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Hands the pages of a [DistributedScan] from the event loop to the query's thread.
+final class GatherOperator implements Operator {
+    private final Scheduler scheduler;
+    private final List<DataType> types;
+    private final QueryDeadline deadline;
+    private final CompletableFuture<DistributedScan> scan;
+    private Iterator<ByteBuffer> batches = Collections.emptyIterator();
+
+    GatherOperator(
+            Scheduler scheduler,
+            ScanRouter router,
+            PlanNode.Gather gather,
+            List<ScanTarget> targets,
+            QueryDeadline deadline) {
+        this.scheduler = scheduler;
+        this.types = gather.getTypes();
+        this.deadline = deadline;
+        Duration timeout = deadline.checkActive();
+        this.scan =
+                CompletableFuture.supplyAsync(() -> router.startScan(gather.fragment(), targets, timeout), scheduler);
+    }
+
+    @Override
+    public @Nullable ColumnBatch readBatch() {
+        while (!batches.hasNext()) {
+            Optional<List<ByteBuffer>> page =
+                    deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readPage, scheduler));
+            if (page.isEmpty()) {
+                return null;
+            }
+            batches = page.get().iterator();
+        }
+        return BatchCodec.decodeBatch(batches.next(), types);
+    }
+
+    void close() {
+        var _ = scan.thenAcceptAsync(DistributedScan::close, scheduler);
+    }
+}

@@ -1,0 +1,67 @@
+package io.cinder.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.schema.Column;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.planner.LogicalPlan;
+import io.cinder.sql.planner.LogicalPlanner;
+import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.SourceTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Logical plans by normalized text. They hold no literals, partitions or tablets. Thread-safe.
+final class PlanCache {
+    /// About two thousand dashboard queries. A plan's size follows the length of its text.
+    private static final long MAX_TOTAL_TEXT_LENGTH = 1 << 19;
+
+    private record Key(String text, @Nullable String database, long catalogVersion) {}
+
+    private final SystemTableRegistry systemTables;
+    private final Cache<Key, LogicalPlan> plans = CacheBuilder.newBuilder()
+            .maximumWeight(MAX_TOTAL_TEXT_LENGTH)
+            .<Key, LogicalPlan>weigher((key, _) -> key.text().length())
+            .build();
+
+    PlanCache(SystemTableRegistry systemTables) {
+        this.systemTables = systemTables;
+    }
+
+    LogicalPlan getPlan(NormalizedQuery query, @Nullable String database, Catalog catalog) {
+        var key = new Key(query.text(), database, catalog.version());
+        LogicalPlan plan = plans.getIfPresent(key);
+        if (plan == null) {
+            plan = LogicalPlanner.planQuery(query, database, listTables(query, catalog));
+            plans.put(key, plan);
+        }
+        return plan;
+    }
+
+    /// Calcite has no hidden columns, so a table has the transaction column only in a query that names it.
+    private List<SourceTable> listTables(NormalizedQuery query, Catalog catalog) {
+        List<Column> hiddenColumns = Stream.of(PlanNode.TabletScan.TRANSACTION_COLUMN)
+                .filter(column -> query.containsIdentifier(column.name()))
+                .toList();
+        Map<DatabaseId, String> databaseNames = catalog.databases().stream()
+                .collect(Collectors.toMap(DatabaseDescriptor::id, DatabaseDescriptor::name));
+        List<SourceTable> tables = new ArrayList<>(systemTables.listTables());
+        for (TableDescriptor table : catalog.tables()) {
+            List<Column> columns = Stream.concat(table.getSchema().columns().stream(), hiddenColumns.stream())
+                    .toList();
+            tables.add(
+                    new SourceTable(requireNonNull(databaseNames.get(table.databaseId())), table.getName(), columns));
+        }
+        return tables;
+    }
+}

@@ -1,0 +1,59 @@
+package io.cinder.query.engine;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.query.QuerySession;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/// Enforces the timeout and the cancellation of one query on its caller's thread.
+final class QueryDeadline {
+    private static final long CANCELLATION_CHECK_INTERVAL_MILLIS = 50;
+
+    private final Scheduler scheduler;
+    private final QuerySession session;
+    private final long startNanos;
+
+    QueryDeadline(Scheduler scheduler, QuerySession session) {
+        this.scheduler = scheduler;
+        this.session = session;
+        this.startNanos = scheduler.getNanoTime();
+    }
+
+    Duration getElapsedTime() {
+        return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+    }
+
+    /// Returns the remaining time, or throws if the query must stop.
+    Duration checkActive() {
+        if (session.cancellation().isCancelled()) {
+            throw new CinderException(ErrorCode.QUERY_CANCELLED, "The query was cancelled");
+        }
+        Duration remainingTime = session.timeout().minus(getElapsedTime());
+        if (!remainingTime.isPositive()) {
+            throw new CinderException(
+                    ErrorCode.TIMEOUT,
+                    "The query exceeded timeoutMillis=" + session.timeout().toMillis());
+        }
+        return remainingTime;
+    }
+
+    <T> T awaitResult(CompletableFuture<T> future) {
+        while (true) {
+            try {
+                return future.get(CANCELLATION_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException pending) {
+                checkActive();
+            } catch (ExecutionException failure) {
+                throw CinderException.from(failure);
+            } catch (InterruptedException interrupted) {
+                Thread.currentThread().interrupt();
+                throw new CinderException(ErrorCode.QUERY_CANCELLED, "The query was interrupted", interrupted);
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.cinder.query.operator;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Values;
+import io.cinder.query.plan.Aggregation;
+import io.cinder.sql.expression.TypeRules;
+import io.cinder.sql.expression.Vectors;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/// The state of one aggregate function for all groups: a vector with one row per group.
+final class Accumulator {
+    private static final BigInteger MAX_DECIMAL =
+            BigInteger.TEN.pow(DataType.MAX_DECIMAL_PRECISION).subtract(BigInteger.ONE);
+
+    private final Aggregation.Kind kind;
+    private final ColumnVector state;
+    private int groupCount;
+    private final BitSet groupsWithRow = new BitSet();
+
+    Accumulator(Aggregation aggregation) {
+        kind = aggregation.kind();
+        state = ColumnVector.create(aggregation.getType(), 0);
+    }
+
+    long getSizeBytes() {
+        return Vectors.getSizeBytes(state);
+    }
+
+    void setGroupCount(int totalGroupCount) {
+        state.ensureCapacity(totalGroupCount);
+        if (kind != Aggregation.Kind.COUNT && kind != Aggregation.Kind.MERGE_COUNTS) {
+            Arrays.fill(state.getNullsForWrite(), groupCount, totalGroupCount, true);
+        }
+        groupCount = totalGroupCount;
+    }
+
+    void addRows(ColumnBatch arguments, int[] groups) {
+        try {
+            switch (kind) {
+                case COUNT -> countRows(arguments, groups);
+                case SUM, MERGE_COUNTS -> sumValues(arguments.getVector(0), groups, arguments.getRowCount());
+                case MIN, MAX -> keepExtrema(arguments.getVector(0), groups, arguments.getRowCount());
+                case SINGLE_VALUE -> keepSingleValues(arguments.getVector(0), groups, arguments.getRowCount());
+            }
+        } catch (ArithmeticException overflow) {
+            throw createOverflowError();
+        }
+    }
+
+    ColumnVector getResult() {
+        if (kind == Aggregation.Kind.SUM && state instanceof Int128Vector sums) {
+            for (int group = 0; group < groupCount; group++) {
+                long high = sums.getHighWords()[group];
+                if (high != (int) high
+                        && Int128Vector.toBigInteger(high, sums.getLowWords()[group])
+                                        .abs()
+                                        .compareTo(MAX_DECIMAL)
+                                > 0) {
+                    throw createOverflowError();
+                }
+            }
+        }
+        return state;
+    }
+
+    private CinderException createOverflowError() {
+        return new CinderException(ErrorCode.NUMERIC_OVERFLOW, "SUM is out of range for type=" + state.getType());
+    }
+
+    private void countRows(ColumnBatch arguments, int[] groups) {
+        long[] counts = ((LongVector) state).getValues();
+        boolean[] skipped = Vectors.findRowsWithNull(arguments);
+        if (groupCount == 1 && skipped == null) {
+            counts[0] += arguments.getRowCount();
+            return;
+        }
+        for (int row = 0; row < arguments.getRowCount(); row++) {
+            counts[groups[row]] += skipped != null && skipped[row] ? 0 : 1;
+        }
+    }
+
+    private void sumValues(ColumnVector input, int[] groups, int rowCount) {
+        if (state instanceof Int128Vector sums) {
+            sumIntoWideDecimals(input, groups, rowCount, sums.getHighWords(), sums.getLowWords());
+            return;
+        }
+        long[] values = ((LongVector) input).getValues();
+        long[] sums = ((LongVector) state).getValues();
+        boolean[] isEmpty = state.getNullsForWrite();
+        boolean isExact = TypeRules.isExact(state.getType());
+        for (int row = 0; row < rowCount; row++) {
+            if (!input.isNull(row)) {
+                int group = groups[row];
+                sums[group] = isExact ? Math.addExact(sums[group], values[row]) : addDoubles(sums[group], values[row]);
+                isEmpty[group] = false;
+            }
+        }
+    }
+
+    private long addDoubles(long left, long right) {
+        double sum = Values.decodeDouble(left) + Values.decodeDouble(right);
+        if (Double.isInfinite(sum)) {
+            throw createOverflowError();
+        }
+        return Values.encodeDouble(sum);
+    }
+
+    private void sumIntoWideDecimals(ColumnVector input, int[] groups, int rowCount, long[] highSums, long[] lowSums) {
+        long[] highWords = input instanceof Int128Vector wide ? wide.getHighWords() : null;
+        long[] lowWords = input instanceof Int128Vector wide ? wide.getLowWords() : ((LongVector) input).getValues();
+        boolean[] nulls = input.getNulls();
+        boolean[] isEmpty = state.getNullsForWrite();
+        for (int row = 0; row < rowCount; row++) {
+            if (!nulls[row]) {
+                int group = groups[row];
+                long low = lowSums[group] + lowWords[row];
+                long carry = Long.compareUnsigned(low, lowWords[row]) < 0 ? 1 : 0;
+                long high = (highWords == null ? lowWords[row] >> 63 : highWords[row]) + carry;
+                if (high != 0) {
+                    highSums[group] = Math.addExact(highSums[group], high);
+                }
+                lowSums[group] = low;
+                isEmpty[group] = false;
+            }
+        }
+    }
+
+    private void keepExtrema(ColumnVector input, int[] groups, int rowCount) {
+        int sign = kind == Aggregation.Kind.MAX ? 1 : -1;
+        for (int row = 0; row < rowCount; row++) {
+            int group = groups[row];
+            if (!input.isNull(row)
+                    && (state.isNull(group) || sign * Vectors.compareValues(input, row, state, group) > 0)) {
+                Vectors.copyValue(input, row, state, group);
+            }
+        }
+    }
+
+    private void keepSingleValues(ColumnVector input, int[] groups, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            if (groupsWithRow.get(groups[row])) {
+                throw new CinderException(ErrorCode.INVALID_QUERY, "A scalar subquery returned more than one row");
+            }
+            groupsWithRow.set(groups[row]);
+            Vectors.copyValue(input, row, state, groups[row]);
+        }
+    }
+}

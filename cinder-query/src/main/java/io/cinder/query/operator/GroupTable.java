@@ -1,0 +1,170 @@
+package io.cinder.query.operator;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.PhysicalType;
+import io.cinder.sql.expression.Vectors;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// Numbers the distinct keys of rows from 0. NULL equals NULL.
+///
+/// A key is a fixed number of words: one per column, with a string as its interned code; one more per wide decimal;
+/// and then one bit per column for NULL.
+final class GroupTable {
+    /// 2^64 divided by the golden ratio.
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final List<DataType> types;
+    private final List<StringInterner> interners;
+    private final int[] wordOffsets;
+    private final int keyWordCount;
+    private final HashIndex index = new HashIndex();
+    private long[] groupWords = new long[0];
+    private long[] rowWords = new long[0];
+    private int[] rowGroups = new int[0];
+
+    GroupTable(List<DataType> types) {
+        this.types = types;
+        interners = types.stream().map(_ -> new StringInterner()).toList();
+        wordOffsets = new int[types.size() + 1];
+        for (int column = 0; column < types.size(); column++) {
+            wordOffsets[column + 1] =
+                    wordOffsets[column] + (types.get(column).getPhysicalType() == PhysicalType.INT128 ? 2 : 1);
+        }
+        keyWordCount = wordOffsets[types.size()] + Math.ceilDiv(types.size(), Long.SIZE);
+        if (types.isEmpty()) {
+            searchIndex(0, true);
+        }
+    }
+
+    /// Without key columns there is always one group.
+    int getGroupCount() {
+        return index.getEntryCount();
+    }
+
+    long getSizeBytes() {
+        long sizeBytes = index.getSizeBytes() + (long) Long.BYTES * groupWords.length;
+        for (StringInterner interner : interners) {
+            sizeBytes += interner.getSizeBytes();
+        }
+        return sizeBytes;
+    }
+
+    /// Returns the group of each row, in an array that may be longer and that the next call overwrites.
+    int[] addGroups(ColumnBatch keys) {
+        return searchGroups(keys, true);
+    }
+
+    /// Like [#addGroups], with [HashIndex#ABSENT] for an unknown key. No group may be added afterwards.
+    int[] findGroups(ColumnBatch keys) {
+        return searchGroups(keys, false);
+    }
+
+    /// Returns the key columns, with one row per group.
+    List<ColumnVector> decodeKeys() {
+        return IntStream.range(0, types.size()).mapToObj(this::decodeColumn).toList();
+    }
+
+    private int[] searchGroups(ColumnBatch keys, boolean addsGroups) {
+        int rowCount = keys.getRowCount();
+        if (rowGroups.length < rowCount) {
+            rowGroups = new int[rowCount];
+            rowWords = new long[rowCount * keyWordCount];
+        }
+        if (types.isEmpty()) {
+            return rowGroups;
+        }
+        Arrays.fill(rowWords, 0, rowCount * keyWordCount, 0);
+        for (int column = 0; column < types.size(); column++) {
+            encodeColumn(column, keys.getVector(column), rowCount, addsGroups);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            rowGroups[row] = searchIndex(row * keyWordCount, addsGroups);
+        }
+        return rowGroups;
+    }
+
+    private void encodeColumn(int column, ColumnVector vector, int rowCount, boolean addsGroups) {
+        StringInterner interner = interners.get(column);
+        if (vector instanceof StringVector strings) {
+            interner.setSource(strings.getDictionary());
+        }
+        for (int row = 0, offset = wordOffsets[column]; row < rowCount; row++, offset += keyWordCount) {
+            if (vector.isNull(row)) {
+                rowWords[getNullWordOffset(row, column)] |= 1L << column;
+            } else if (vector instanceof LongVector longs) {
+                rowWords[offset] = Vectors.getCanonicalValue(longs, row);
+            } else if (vector instanceof StringVector strings) {
+                rowWords[offset] = interner.findCode(strings.getCodes()[row], addsGroups);
+            } else {
+                rowWords[offset] = ((Int128Vector) vector).getHighWords()[row];
+                rowWords[offset + 1] = ((Int128Vector) vector).getLowWords()[row];
+            }
+        }
+    }
+
+    private ColumnVector decodeColumn(int column) {
+        ColumnVector vector = ColumnVector.create(types.get(column), getGroupCount());
+        if (vector instanceof StringVector strings) {
+            strings.shareDictionary(interners.get(column).getDictionary());
+        }
+        for (int group = 0, offset = wordOffsets[column]; group < getGroupCount(); group++, offset += keyWordCount) {
+            if ((groupWords[getNullWordOffset(group, column)] & (1L << column)) != 0) {
+                vector.setNull(group);
+            }
+            switch (vector) {
+                case LongVector longs -> longs.getValues()[group] = groupWords[offset];
+                case StringVector strings -> strings.getCodes()[group] = (int) groupWords[offset];
+                case Int128Vector wide -> {
+                    wide.getHighWords()[group] = groupWords[offset];
+                    wide.getLowWords()[group] = groupWords[offset + 1];
+                }
+            }
+        }
+        return vector;
+    }
+
+    private int getNullWordOffset(int keyIndex, int column) {
+        return keyIndex * keyWordCount + wordOffsets[types.size()] + column / Long.SIZE;
+    }
+
+    private int searchIndex(int rowOffset, boolean addsGroups) {
+        long mixed = 0;
+        for (int word = 0; word < keyWordCount; word++) {
+            mixed = (Long.rotateLeft(mixed, Integer.SIZE) ^ rowWords[rowOffset + word]) * HASH_MULTIPLIER;
+        }
+        int hash = (int) (mixed >>> Integer.SIZE);
+        for (int slot = index.findSlot(hash, hash); ; slot = index.findSlot(hash, slot + 1)) {
+            int group = index.getEntry(slot);
+            if (group == HashIndex.ABSENT) {
+                return addsGroups ? storeKey(index.addEntry(slot, hash), rowOffset) : group;
+            }
+            if (hasKey(group, rowOffset)) {
+                return group;
+            }
+        }
+    }
+
+    private boolean hasKey(int group, int rowOffset) {
+        for (int word = 0; word < keyWordCount; word++) {
+            if (groupWords[group * keyWordCount + word] != rowWords[rowOffset + word]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int storeKey(int group, int rowOffset) {
+        if (groupWords.length < (group + 1) * keyWordCount) {
+            groupWords = Arrays.copyOf(groupWords, 2 * (group + 1) * keyWordCount);
+        }
+        System.arraycopy(rowWords, rowOffset, groupWords, group * keyWordCount, keyWordCount);
+        return group;
+    }
+}

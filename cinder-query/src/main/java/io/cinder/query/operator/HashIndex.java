@@ -1,0 +1,57 @@
+package io.cinder.query.operator;
+
+/// The slots of an open-addressing hash table whose entries, numbered from 0, the caller stores and compares.
+final class HashIndex {
+    static final int ABSENT = -1;
+
+    /// A hash in the high half and the entry index plus one in the low half; 0 if empty.
+    private long[] slots = new long[64];
+    private int entryCount;
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    long getSizeBytes() {
+        return (long) Long.BYTES * slots.length;
+    }
+
+    /// Returns the first slot from `start` on that is empty or has `hash`. A search starts at the hash itself.
+    int findSlot(int hash, int start) {
+        int mask = slots.length - 1;
+        int slot = start & mask;
+        while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    /// Returns [#ABSENT] for an empty slot.
+    int getEntry(int slot) {
+        return (int) slots[slot] - 1;
+    }
+
+    /// Fills an empty slot, and returns the index of the new entry.
+    int addEntry(int slot, int hash) {
+        slots[slot] = ((long) hash << Integer.SIZE) | ++entryCount;
+        if (2 * entryCount > slots.length) {
+            growSlots();
+        }
+        return entryCount - 1;
+    }
+
+    private void growSlots() {
+        long[] oldSlots = slots;
+        slots = new long[2 * oldSlots.length];
+        int mask = slots.length - 1;
+        for (long content : oldSlots) {
+            if (content != 0) {
+                int slot = (int) (content >>> Integer.SIZE) & mask;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots[slot] = content;
+            }
+        }
+    }
+}

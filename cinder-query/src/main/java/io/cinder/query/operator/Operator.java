@@ -1,0 +1,15 @@
+package io.cinder.query.operator;
+
+import io.cinder.core.batch.ColumnBatch;
+import org.jspecify.annotations.Nullable;
+
+/// A running step of a plan. One thread at a time.
+@FunctionalInterface
+public interface Operator {
+    /// A few columns of this length fit the L2 cache, and the cost per batch is negligible.
+    int BATCH_ROW_COUNT = 4096;
+
+    /// Returns the next rows, possibly none, or null from the end on. They are read-only and valid until the next call.
+    @Nullable
+    ColumnBatch readBatch();
+}

@@ -1,0 +1,122 @@
+package io.cinder.query.plan;
+
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
+import io.cinder.sql.expression.Casts;
+import io.cinder.sql.expression.Comparison;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.TypeRules;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A superset of the values that a column has in the rows that pass some conditions. NULL is never among them.
+///
+/// @param lower inclusive, or null if unbounded
+/// @param upper inclusive, or null if unbounded
+/// @param points if not null, the only possible values
+public record ColumnRange(
+        @Nullable Object lower,
+        @Nullable Object upper,
+        @Nullable List<Object> points) {
+    private static final Comparator<Object> ORDER = Casts::compareValues;
+
+    /// Returns nothing if the conditions do not restrict the column in a form that allows pruning.
+    public static Optional<ColumnRange> deriveRange(List<Expression> conditions, int columnIndex) {
+        return conditions.stream()
+                .flatMap(condition -> deriveRange(condition, columnIndex).stream())
+                .reduce(ColumnRange::intersectRanges);
+    }
+
+    private static Optional<ColumnRange> deriveRange(Expression condition, int columnIndex) {
+        if (!(condition instanceof Expression.Call(String function, List<Expression> arguments, DataType _))) {
+            return Optional.empty();
+        }
+        if (function.equals("and")) {
+            return deriveRange(arguments, columnIndex);
+        }
+        if (function.equals("or")) {
+            List<ColumnRange> ranges = arguments.stream()
+                    .flatMap(argument -> deriveRange(argument, columnIndex).stream())
+                    .toList();
+            return ranges.size() == arguments.size() ? Optional.of(uniteRanges(ranges)) : Optional.empty();
+        }
+        Object value = arguments.getLast() instanceof Expression.Constant constant ? constant.getValue() : null;
+        return value == null
+                ? Optional.empty()
+                : Comparison.findComparison(function)
+                        .map(comparison -> deriveFromComparison(comparison, arguments.getFirst(), value, columnIndex));
+    }
+
+    private static @Nullable ColumnRange deriveFromComparison(
+            Comparison comparison, Expression operand, Object value, int columnIndex) {
+        // 0.0 equals -0.0, but they are hashed and ordered as different values.
+        if (operand instanceof Expression.Reference column
+                && column.columnIndex() == columnIndex
+                && !TypeRules.isFloatingPoint(column.type())) {
+            return Casts.convertExactly(value, column.type())
+                    .map(exact -> createRange(comparison, exact, exact, List.of(exact)))
+                    .orElse(null);
+        }
+        if (operand instanceof Expression.Call cast
+                && cast.function().equals("cast")
+                && cast.arguments().getFirst() instanceof Expression.Reference column
+                && column.columnIndex() == columnIndex) {
+            if (column.type().kind() == TypeKind.DATE && value instanceof LocalDateTime time) {
+                return createRange(comparison, time.toLocalDate(), time.toLocalDate(), null);
+            }
+            if (column.type().kind() == TypeKind.DATETIME && value instanceof LocalDate date) {
+                return createRange(comparison, date.atStartOfDay(), date.atTime(LocalTime.MAX), null);
+            }
+        }
+        return null;
+    }
+
+    private static ColumnRange createRange(
+            Comparison comparison, Object lower, Object upper, @Nullable List<Object> points) {
+        return switch (comparison) {
+            case EQUAL -> new ColumnRange(lower, upper, points);
+            case LESS, LESS_OR_EQUAL -> new ColumnRange(null, upper, null);
+            case GREATER, GREATER_OR_EQUAL -> new ColumnRange(lower, null, null);
+            case NOT_EQUAL -> new ColumnRange(null, null, null);
+        };
+    }
+
+    private static ColumnRange intersectRanges(ColumnRange first, ColumnRange second) {
+        List<ColumnRange> ranges = List.of(first, second);
+        return new ColumnRange(
+                collectPresent(ranges, ColumnRange::lower).stream().max(ORDER).orElse(null),
+                collectPresent(ranges, ColumnRange::upper).stream().min(ORDER).orElse(null),
+                first.points() == null ? second.points() : first.points());
+    }
+
+    private static ColumnRange uniteRanges(List<ColumnRange> ranges) {
+        List<Object> lowers = collectPresent(ranges, ColumnRange::lower);
+        List<Object> uppers = collectPresent(ranges, ColumnRange::upper);
+        List<List<Object>> points = collectPresent(ranges, ColumnRange::points);
+        return new ColumnRange(
+                lowers.size() < ranges.size() ? null : Collections.min(lowers, ORDER),
+                uppers.size() < ranges.size() ? null : Collections.max(uppers, ORDER),
+                points.size() < ranges.size()
+                        ? null
+                        : points.stream().flatMap(List::stream).toList());
+    }
+
+    private static <T> List<T> collectPresent(List<ColumnRange> ranges, Function<ColumnRange, @Nullable T> component) {
+        List<T> values = new ArrayList<>();
+        for (ColumnRange range : ranges) {
+            T value = component.apply(range);
+            if (value != null) {
+                values.add(value);
+            }
+        }
+        return values;
+    }
+}

@@ -1,0 +1,5 @@
+/// Physical plans. They are encodable, so that a part of one can run on other nodes, and do not depend on Calcite.
+@NullMarked
+package io.cinder.query.plan;
+
+import org.jspecify.annotations.NullMarked;

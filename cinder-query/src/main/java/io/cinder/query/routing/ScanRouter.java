@@ -1,0 +1,86 @@
+package io.cinder.query.routing;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.query.scan.ScanRequest;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/// Starts distributed scans, and remembers which nodes were recently slow. Event loop.
+public final class ScanRouter {
+    private final Environment environment;
+    private final Rpc rpc;
+    private final Function<NodeId, Optional<NodeDescriptor>> findNode;
+    private final RoutingConfig config;
+    private final Counter requestCount;
+    private final Map<NodeId, Long> avoidedUntilNanos = new HashMap<>();
+
+    /// @param findNode such as [MetadataClient#findCachedNode]
+    public ScanRouter(
+            Environment environment,
+            Rpc rpc,
+            Function<NodeId, Optional<NodeDescriptor>> findNode,
+            RoutingConfig config,
+            PrometheusRegistry registry) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.findNode = findNode;
+        this.config = config;
+        requestCount = Counter.builder()
+                .name("cinder_query_scan_requests_total")
+                .help("Scans sent to nodes, by reason: first, hedge or retry")
+                .labelNames("reason")
+                .register(registry);
+    }
+
+    /// Runs `fragment` over `targets`. The caller reads the result to its end or closes it.
+    public DistributedScan startScan(PlanNode fragment, List<ScanTarget> targets, Duration timeout) {
+        var scan = new DistributedScan(this, environment, config, fragment, timeout);
+        scan.start(targets);
+        return scan;
+    }
+
+    CompletableFuture<ScanRequest.Page> requestPage(
+            NodeId nodeId, Request<ScanRequest.Page> request, Duration timeout) {
+        return findNode.apply(nodeId)
+                .map(node -> rpc.call(node.address(), request, timeout))
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new CinderException(ErrorCode.UNREACHABLE, "Unknown nodeId=" + nodeId)));
+    }
+
+    void closeScan(NodeId nodeId, long scanId) {
+        findNode.apply(nodeId).ifPresent(node -> rpc.send(node.address(), new ScanRequest.Close(scanId)));
+    }
+
+    void countRequest(String reason) {
+        requestCount.labelValues(reason).inc();
+    }
+
+    void avoidNode(NodeId nodeId) {
+        avoidedUntilNanos.put(
+                nodeId,
+                environment.scheduler().getNanoTime() + config.avoidanceTime().toNanos());
+    }
+
+    boolean isAvoided(NodeId nodeId) {
+        Long untilNanos = avoidedUntilNanos.get(nodeId);
+        return (untilNanos != null && untilNanos - environment.scheduler().getNanoTime() > 0)
+                || findNode.apply(nodeId)
+                        .filter(node -> node.state() == NodeState.ALIVE)
+                        .isEmpty();
+    }
+}

@@ -1,0 +1,10 @@
+package io.cinder.query.routing;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import java.util.List;
+
+/// A tablet to read, at its version in the query's snapshot.
+///
+/// @param nodeIds the replicas that may answer
+public record ScanTarget(TabletId tabletId, long version, List<NodeId> nodeIds) {}

@@ -1,0 +1,106 @@
+package io.cinder.query.routing;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.Values;
+import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.query.plan.ColumnRange;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.expression.Casts;
+import io.cinder.sql.expression.Vectors;
+import io.cinder.storage.segment.BucketFunction;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// Prunes partitions and buckets.
+public final class TabletSelector {
+    /// More combinations of hash column values reach nearly every bucket.
+    private static final int MAX_KEY_COUNT = 1024;
+
+    private TabletSelector() {}
+
+    /// Returns the tablets that may have rows for `scan`.
+    ///
+    /// @param replicaNumber if not null, the only replica that may answer
+    public static List<ScanTarget> selectTablets(
+            TableSnapshot table, PlanNode.TabletScan scan, @Nullable Integer replicaNumber) {
+        TableDefinition definition = table.descriptor().definition();
+        if (replicaNumber != null && (replicaNumber < 0 || replicaNumber >= definition.replicaCount())) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "replica=%d does not exist: table '%s' has replicaCount=%d"
+                            .formatted(replicaNumber, definition.name(), definition.replicaCount()));
+        }
+        int[] buckets = selectBuckets(definition.schema(), scan);
+        List<ScanTarget> targets = new ArrayList<>();
+        for (PartitionSnapshot partition : selectPartitions(table, scan)) {
+            for (int bucket : buckets) {
+                TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
+                List<NodeId> nodeIds = tablet.replicaNodeIds();
+                if (partition.tabletVersions()[bucket] > 0) {
+                    targets.add(new ScanTarget(
+                            tablet.id(),
+                            partition.tabletVersions()[bucket],
+                            replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber))));
+                }
+            }
+        }
+        return targets;
+    }
+
+    private static Collection<PartitionSnapshot> selectPartitions(TableSnapshot table, PlanNode.TabletScan scan) {
+        Partitioning partitioning = table.descriptor().getSchema().partitioning();
+        ColumnRange range = partitioning == null
+                ? null
+                : findRange(scan, partitioning.columnId()).orElse(null);
+        if (partitioning == null || range == null) {
+            return table.partitions().values();
+        }
+        long firstKey = range.lower() == null ? Long.MIN_VALUE : getPartitionKey(partitioning, range.lower());
+        long lastKey = range.upper() == null ? Long.MAX_VALUE : getPartitionKey(partitioning, range.upper());
+        return firstKey > lastKey
+                ? List.of()
+                : table.partitions().subMap(firstKey, true, lastKey, true).values();
+    }
+
+    private static long getPartitionKey(Partitioning partitioning, Object value) {
+        return Values.encodeDateTime(
+                partitioning.unit().getPeriodStart((LocalDateTime) Casts.castValue(value, DataType.DATETIME)));
+    }
+
+    private static int[] selectBuckets(TableSchema schema, PlanNode.TabletScan scan) {
+        List<List<Object>> valuesByColumn = new ArrayList<>();
+        double keyCount = 1;
+        for (int columnId : schema.hashColumnIds()) {
+            List<Object> points =
+                    findRange(scan, columnId).map(ColumnRange::points).orElse(List.of());
+            valuesByColumn.add(points);
+            keyCount *= points.size();
+        }
+        if (valuesByColumn.isEmpty() || keyCount == 0 || keyCount > MAX_KEY_COUNT) {
+            return Vectors.createRange(0, schema.bucketCount());
+        }
+        return Lists.cartesianProduct(valuesByColumn).stream()
+                .mapToInt(key -> BucketFunction.computeBucket(schema, key))
+                .distinct()
+                .toArray();
+    }
+
+    private static Optional<ColumnRange> findRange(PlanNode.TabletScan scan, int columnId) {
+        return ColumnRange.deriveRange(
+                scan.conditions(), Lists.transform(scan.columns(), Column::id).indexOf(columnId));
+    }
+}

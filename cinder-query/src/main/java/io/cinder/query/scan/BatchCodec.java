@@ -1,0 +1,112 @@
+package io.cinder.query.scan;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.DataType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/// Encodes batches for a scan response. The connection provides the checksum and the format version.
+///
+///     Batch  := rowCount:int32 Column*                            (little-endian)
+///     Column := hasNulls:int8 isNull:int8{rowCount}? Values
+///     Values := int64{rowCount}                                   (twice for wide decimals: high, then low words)
+///             | (lengthBytes:int32 byte{lengthBytes})*            (strings that are not NULL)
+public final class BatchCodec {
+    private BatchCodec() {}
+
+    static ByteBuffer encodeBatch(ColumnBatch batch) {
+        int rowCount = batch.getRowCount();
+        long sizeBytes = Integer.BYTES
+                + batch.getVectors().stream()
+                        .mapToLong(vector -> getMaxSizeBytes(vector, rowCount))
+                        .sum();
+        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(sizeBytes))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(rowCount);
+        for (ColumnVector vector : batch.getVectors()) {
+            output.put((byte) (vector.mayHaveNulls() ? 1 : 0));
+            for (int row = 0; vector.mayHaveNulls() && row < rowCount; row++) {
+                output.put((byte) (vector.isNull(row) ? 1 : 0));
+            }
+            for (long[] words : getWordArrays(vector)) {
+                output.asLongBuffer().put(words, 0, rowCount);
+                output.position(output.position() + Long.BYTES * rowCount);
+            }
+            if (vector instanceof StringVector strings) {
+                writeStrings(strings, rowCount, output);
+            }
+        }
+        return output.flip();
+    }
+
+    public static ColumnBatch decodeBatch(ByteBuffer encoded, List<DataType> types) {
+        ByteBuffer input = encoded.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+        int rowCount = input.getInt();
+        ColumnBatch batch = ColumnBatch.create(types, rowCount);
+        batch.setRowCount(rowCount);
+        for (ColumnVector vector : batch.getVectors()) {
+            boolean hasNulls = input.get() != 0;
+            for (int row = 0; hasNulls && row < rowCount; row++) {
+                vector.getNullsForWrite()[row] = input.get() != 0;
+            }
+            for (long[] words : getWordArrays(vector)) {
+                input.asLongBuffer().get(words);
+                input.position(input.position() + Long.BYTES * rowCount);
+            }
+            if (vector instanceof StringVector strings) {
+                readStrings(input, rowCount, strings);
+            }
+        }
+        return batch;
+    }
+
+    private static List<long[]> getWordArrays(ColumnVector vector) {
+        return switch (vector) {
+            case LongVector longs -> List.of(longs.getValues());
+            case Int128Vector wide -> List.of(wide.getHighWords(), wide.getLowWords());
+            case StringVector _ -> List.of();
+        };
+    }
+
+    private static long getMaxSizeBytes(ColumnVector vector, int rowCount) {
+        long sizeBytes =
+                1 + rowCount * (1 + (long) Long.BYTES * getWordArrays(vector).size());
+        if (vector instanceof StringVector strings) {
+            for (int row = 0; row < rowCount; row++) {
+                sizeBytes += strings.isNull(row)
+                        ? 0
+                        : Integer.BYTES + strings.getDictionary().getLength(strings.getCodes()[row]);
+            }
+        }
+        return sizeBytes;
+    }
+
+    private static void writeStrings(StringVector strings, int rowCount, ByteBuffer output) {
+        StringDictionary dictionary = strings.getDictionary();
+        for (int row = 0; row < rowCount; row++) {
+            if (!strings.isNull(row)) {
+                int code = strings.getCodes()[row];
+                int length = dictionary.getLength(code);
+                output.putInt(length).put(dictionary.getBytes(), dictionary.getOffsets()[code], length);
+            }
+        }
+    }
+
+    private static void readStrings(ByteBuffer input, int rowCount, StringVector strings) {
+        byte[] scratch = new byte[0];
+        for (int row = 0; row < rowCount; row++) {
+            if (!strings.isNull(row)) {
+                int length = input.getInt();
+                scratch = scratch.length < length ? new byte[length] : scratch;
+                input.get(scratch, 0, length);
+                strings.getCodes()[row] = strings.getDictionary().addEntry(scratch, 0, length);
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.cinder.query.scan;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.rpc.Message;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.transport.TrafficClass;
+import io.cinder.query.plan.PlanNode;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+
+/// A request for one page of a fragment's result.
+public sealed interface ScanRequest extends Message {
+    @Override
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.DATA;
+    }
+
+    record TabletVersion(TabletId tabletId, long version) {}
+
+    /// @param scanId chosen at random by the caller
+    /// @param timeout the node discards the scan after this
+    @TypeId(450)
+    record Start(long scanId, PlanNode fragment, List<TabletVersion> tablets, Duration timeout)
+            implements ScanRequest, Request<Page> {}
+
+    @TypeId(451)
+    record Continue(long scanId, long executionId, int pageIndex) implements ScanRequest, Request<Page> {}
+
+    /// Releases a scan before its last page.
+    @TypeId(452)
+    record Close(long scanId) implements ScanRequest {}
+
+    /// @param executionId differs if a duplicate of [Start] ran the scan again, whose pages may hold other rows
+    /// @param batches in the form of [BatchCodec]
+    record Page(long executionId, int pageIndex, List<ByteBuffer> batches, boolean last) {}
+}

@@ -1,0 +1,110 @@
+package io.cinder.query.scan;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.query.operator.ExecutionContext;
+import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.scan.ScanRequest.Page;
+import io.cinder.storage.replica.ReplicaReader;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Answers [ScanRequest]s from this node's replicas. Event loop.
+public final class ScanService {
+    private record OpenScan(ScanExecution execution, Cancellable expiry) {}
+
+    private final Environment environment;
+    private final ReplicaReader replicas;
+    private final ScanConfig config;
+    private final QueryMemoryPool memoryPool;
+    private final ChunkCache cache;
+    private final Gauge openScanCount;
+    private final Map<Long, OpenScan> scans = new HashMap<>();
+
+    public ScanService(
+            Environment environment,
+            ReplicaReader replicas,
+            ScanConfig config,
+            QueryMemoryPool memoryPool,
+            PrometheusRegistry registry) {
+        this.environment = environment;
+        this.replicas = replicas;
+        this.config = config;
+        this.memoryPool = memoryPool;
+        cache = new ChunkCache(config.chunkCacheBytes());
+        openScanCount = Gauge.builder()
+                .name("cinder_query_open_scans")
+                .help("Scans that hold snapshots on this node")
+                .register(registry);
+    }
+
+    public void registerHandlers(Rpc rpc) {
+        rpc.registerHandler(ScanRequest.Start.class, this::startScan);
+        rpc.registerHandler(ScanRequest.Continue.class, this::continueScan);
+        rpc.registerReceiver(ScanRequest.Close.class, (_, message) -> closeScan(message.scanId()));
+    }
+
+    private CompletableFuture<Page> startScan(ScanRequest.Start request) {
+        OpenScan existing = scans.get(request.scanId());
+        if (existing != null) {
+            return existing.execution().getPage(0);
+        }
+        if (scans.size() >= config.maxScanCount()) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.OVERLOADED,
+                    "The node already runs maxScanCount=%d scans".formatted(config.maxScanCount())));
+        }
+        var execution = new ScanExecution(environment);
+        scans.put(
+                request.scanId(),
+                new OpenScan(
+                        execution,
+                        environment.scheduler().schedule(request.timeout(), () -> closeScan(request.scanId()))));
+        openScanCount.inc();
+        CompletableFuture<Page> page = execution.start(
+                request,
+                replicas,
+                tablets -> new ScanTask(
+                        request.fragment(),
+                        tablets,
+                        cache,
+                        new ExecutionContext(memoryPool, execution::checkOpen),
+                        config.taskPageSizeBytes()));
+        return closeAfterLastPage(request.scanId(), page);
+    }
+
+    private CompletableFuture<Page> continueScan(ScanRequest.Continue request) {
+        OpenScan scan = scans.get(request.scanId());
+        if (scan == null || scan.execution().getExecutionId() != request.executionId()) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.UNREACHABLE,
+                    "scanId=%d has expired, or its node has restarted".formatted(request.scanId())));
+        }
+        return closeAfterLastPage(request.scanId(), scan.execution().getPage(request.pageIndex()));
+    }
+
+    /// After a failure, which may concern only a duplicate request, the caller closes the scan.
+    private CompletableFuture<Page> closeAfterLastPage(long scanId, CompletableFuture<Page> pendingPage) {
+        return pendingPage.thenApply(page -> {
+            if (page.last()) {
+                closeScan(scanId);
+            }
+            return page;
+        });
+    }
+
+    private void closeScan(long scanId) {
+        OpenScan scan = scans.remove(scanId);
+        if (scan != null) {
+            openScanCount.dec();
+            scan.expiry().cancel();
+            scan.execution().close();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.cinder.query;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.Values;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.engine.DistributedQueryEngine;
+import io.cinder.query.engine.QueryConfig;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Four simulated nodes with query engines. Queries go to the first.
+final class SimulatedQueryCluster {
+    /// The simulated time that passes whenever a query hands work to the event loop.
+    static final Duration STEP = Duration.ofMinutes(1);
+
+    final Simulation simulation;
+    final List<SimulatedProcess> processes;
+    final InMemoryTables tables;
+    final QueryEngine engine;
+    private boolean isSimulating;
+
+    SimulatedQueryCluster(long seed, QueryConfig config) {
+        simulation = new Simulation(seed);
+        processes = IntStream.range(0, 4)
+                .mapToObj(index -> simulation.addProcess("node-" + index))
+                .toList();
+        tables = new InMemoryTables(
+                processes.stream().map(SimulatedProcess::getAddress).toList());
+        engine = processes.stream()
+                .map(process -> createEngine(process, config))
+                .toList()
+                .getFirst();
+    }
+
+    static QuerySession createSession(@Nullable Integer replicaNumber) {
+        return new QuerySession(
+                "db", "root", ZoneOffset.UTC, replicaNumber, Duration.ofDays(1), (_, _) -> {}, new QueryCancellation());
+    }
+
+    static List<List<Object>> readRows(QueryResult result) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (ColumnBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+            IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
+        }
+        return rows;
+    }
+
+    List<String> queryRows(String sql) {
+        return queryRows(sql, createSession(null));
+    }
+
+    /// Returns each row as its values, separated by `|`.
+    List<String> queryRows(String sql, QuerySession session, Object... parameters) {
+        try (QueryResult result = engine.executeQuery(sql, Arrays.asList(parameters), session)) {
+            return readRows(result).stream()
+                    .map(row -> row.stream()
+                            .map(value -> value == null ? "NULL" : Values.formatValue(value))
+                            .collect(Collectors.joining("|")))
+                    .toList();
+        }
+    }
+
+    private QueryEngine createEngine(SimulatedProcess process, QueryConfig config) {
+        Environment simulated = process.getEnvironment();
+        var environment = new Environment(
+                new SteppingScheduler(simulated.scheduler()),
+                simulated.workers(),
+                simulated.disk(),
+                simulated.wallClock(),
+                simulated.random());
+        return new DistributedQueryEngine(
+                new NodeContext(environment, null, process.getRpc(), null, tables, 0),
+                tables,
+                config,
+                new PrometheusRegistry());
+    }
+
+    /// Runs the simulation on the query's thread, so that the query never has to block.
+    private final class SteppingScheduler implements Scheduler {
+        private final Scheduler delegate;
+
+        SteppingScheduler(Scheduler delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            delegate.execute(task);
+            if (!isSimulating) {
+                isSimulating = true;
+                simulation.runFor(STEP);
+                isSimulating = false;
+            }
+        }
+
+        @Override
+        public Cancellable schedule(Duration delay, Runnable task) {
+            return delegate.schedule(delay, task);
+        }
+
+        @Override
+        public long getNanoTime() {
+            return delegate.getNanoTime();
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.cinder.sql.expression;
+
+import io.cinder.core.schema.DataType;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+
+/// The arguments of a function for one row. None is NULL.
+record Arguments(Object[] values, DataType resultType) {
+    int getCount() {
+        return values.length;
+    }
+
+    String getString(int index) {
+        return (String) values[index];
+    }
+
+    long getLong(int index) {
+        return (Long) values[index];
+    }
+
+    double getDouble(int index) {
+        return (Double) values[index];
+    }
+
+    BigDecimal getDecimal(int index) {
+        return Casts.convertToDecimal(values[index]);
+    }
+
+    LocalDateTime getDateTime(int index) {
+        return (LocalDateTime) values[index];
+    }
+}

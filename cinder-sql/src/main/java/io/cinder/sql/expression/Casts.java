@@ -1,0 +1,175 @@
+package io.cinder.sql.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Values;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.temporal.ChronoField;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/// Converts and compares single values. A value that does not fit is an error, never NULL or a wrapped number.
+public final class Casts {
+    private static final Pattern DATETIME = Pattern.compile(
+            "(\\d{4})[-/](\\d\\d?)[-/](\\d\\d?)(?:[ T](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6})0*)?)?)?");
+    private static final int MAX_YEAR = 9999;
+
+    /// Covers every double, and keeps text such as 1e999999999 from allocating a huge number.
+    private static final int MAX_DIGIT_COUNT = 400;
+
+    private Casts() {}
+
+    public static Object castValue(Object value, DataType type) {
+        try {
+            return switch (type.kind()) {
+                case BOOLEAN -> convertToBoolean(value);
+                case TINYINT -> (long) roundToScale(value, 0).byteValueExact();
+                case SMALLINT -> (long) roundToScale(value, 0).shortValueExact();
+                case INT -> (long) roundToScale(value, 0).intValueExact();
+                case BIGINT -> roundToScale(value, 0).longValueExact();
+                case FLOAT -> (float) checkFinite((float) convertToDouble(value));
+                case DOUBLE -> checkFinite(convertToDouble(value));
+                case DECIMAL -> checkPrecision(roundToScale(value, type.scale()), type);
+                case DATE -> convertToDateTime(value).toLocalDate();
+                case DATETIME -> truncateFraction(convertToDateTime(value), type.scale());
+                case CHAR, VARCHAR, STRING ->
+                    value instanceof Boolean flag ? (flag ? "1" : "0") : Values.formatValue(value);
+            };
+        } catch (ArithmeticException overflow) {
+            throw new CinderException(
+                    ErrorCode.NUMERIC_OVERFLOW,
+                    "value=%s is out of range for type=%s".formatted(value, type),
+                    overflow);
+        } catch (NumberFormatException | DateTimeException invalid) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "Cannot convert value='%.100s' to type=%s".formatted(value, type),
+                    invalid);
+        }
+    }
+
+    /// Returns the value of `type` that equals `value`, if there is one.
+    public static Optional<Object> convertExactly(Object value, DataType type) {
+        try {
+            return Optional.of(castValue(value, type)).filter(converted -> compareValues(value, converted) == 0);
+        } catch (CinderException outOfRange) {
+            return Optional.empty();
+        }
+    }
+
+    /// Returns the value of a numeric literal: a `Long` or `BigDecimal` if it has no exponent and fits, else a
+    /// `Double`.
+    public static Object parseNumber(String literal) {
+        Long integer = Longs.tryParse(literal);
+        if (integer != null) {
+            return integer;
+        }
+        Object approximate = castValue(literal, DataType.DOUBLE);
+        BigDecimal exact = parseDecimal(literal);
+        boolean fitsDecimal = Math.max(exact.precision(), exact.scale()) <= DataType.MAX_DECIMAL_PRECISION;
+        return fitsDecimal && !literal.toLowerCase(Locale.ROOT).contains("e") ? exact : approximate;
+    }
+
+    /// Compares two numbers, or two values of one type, in SQL order.
+    public static int compareValues(Object left, Object right) {
+        return switch (left) {
+            case String text -> Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
+            case LocalDate _, LocalDateTime _ -> convertToDateTime(left).compareTo(convertToDateTime(right));
+            default -> convertToDecimal(left).compareTo(convertToDecimal(right));
+        };
+    }
+
+    public static BigDecimal convertToDecimal(Object value) {
+        return switch (value) {
+            case BigDecimal number -> number;
+            case Long number -> BigDecimal.valueOf(number);
+            case Boolean flag -> flag ? BigDecimal.ONE : BigDecimal.ZERO;
+            default -> parseDecimal(value.toString().strip());
+        };
+    }
+
+    private static BigDecimal parseDecimal(String text) {
+        if (text.length() <= MAX_DIGIT_COUNT) {
+            var number = new BigDecimal(text);
+            if (Math.abs((long) number.scale()) <= MAX_DIGIT_COUNT) {
+                return number;
+            }
+        }
+        throw new NumberFormatException("More than " + MAX_DIGIT_COUNT + " digits");
+    }
+
+    private static boolean convertToBoolean(Object value) {
+        if (value instanceof String text && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"))) {
+            return Boolean.parseBoolean(text);
+        }
+        return convertToDecimal(value).signum() != 0;
+    }
+
+    private static double convertToDouble(Object value) {
+        return (value instanceof Number number ? number : convertToDecimal(value)).doubleValue();
+    }
+
+    private static BigDecimal roundToScale(Object value, int scale) {
+        return convertToDecimal(value).setScale(scale, RoundingMode.HALF_UP);
+    }
+
+    private static BigDecimal checkPrecision(BigDecimal value, DataType type) {
+        if (value.precision() > type.precision()) {
+            throw new ArithmeticException("Too many digits");
+        }
+        return value;
+    }
+
+    /// Adding zero turns -0.0 into 0.0.
+    private static double checkFinite(double value) {
+        if (!Double.isFinite(value)) {
+            throw new ArithmeticException("Not finite");
+        }
+        return value + 0.0;
+    }
+
+    private static LocalDateTime truncateFraction(LocalDateTime value, int scale) {
+        int nanos = value.get(ChronoField.NANO_OF_SECOND);
+        return value.withNano(nanos - nanos % Math.powExact(10, 9 - scale));
+    }
+
+    private static LocalDateTime convertToDateTime(Object value) {
+        LocalDateTime result = switch (value) {
+            case LocalDateTime dateTime -> dateTime;
+            case LocalDate date -> date.atStartOfDay();
+            default -> parseDateTime(value.toString().strip());
+        };
+        if (result.getYear() < 0 || result.getYear() > MAX_YEAR) {
+            throw new ArithmeticException("Year out of range");
+        }
+        return result;
+    }
+
+    private static LocalDateTime parseDateTime(String text) {
+        Matcher matcher = DATETIME.matcher(text);
+        if (!matcher.matches()) {
+            throw new DateTimeException("Expected YYYY-MM-DD[ hh:mm[:ss[.ffffff]]]");
+        }
+        int[] fields = IntStream.rangeClosed(1, 6)
+                .map(group -> Integer.parseInt(Objects.requireNonNullElse(matcher.group(group), "0")))
+                .toArray();
+        int nanos = Integer.parseInt(Strings.padEnd(Strings.nullToEmpty(matcher.group(7)), 9, '0'));
+        return LocalDate.of(fields[0], fields[1], fields[2])
+                .atTime(LocalTime.of(fields[3], fields[4], fields[5], nanos));
+    }
+}

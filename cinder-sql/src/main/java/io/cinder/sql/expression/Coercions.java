@@ -1,0 +1,97 @@
+package io.cinder.sql.expression;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
+import io.cinder.sql.expression.Expression.Call;
+import io.cinder.sql.expression.Expression.Constant;
+import java.util.List;
+
+/// Inserts the casts that give operands compatible types.
+public final class Coercions {
+    private Coercions() {}
+
+    public static Expression castExpression(Expression expression, DataType type) {
+        if (expression.type().equals(type)) {
+            return expression;
+        }
+        if (expression instanceof Constant constant) {
+            Object value = constant.getValue();
+            return Constant.of(value == null ? null : Casts.castValue(value, type), type);
+        }
+        return new Call("cast", List.of(expression), type);
+    }
+
+    static DataType findCommonType(List<Expression> expressions) {
+        return expressions.stream().map(Expression::type).reduce(TypeRules.NULL_TYPE, TypeRules::findCommonType);
+    }
+
+    /// Puts a constant on the right and, where that is exact, gives it the other operand's type. A column then needs
+    /// no cast, so that the comparison can prune.
+    static Expression bindComparison(Comparison comparison, Expression left, Expression right) {
+        if (left instanceof Constant && !(right instanceof Constant)) {
+            return createComparison(comparison.swapOperands(), right, left);
+        }
+        return createComparison(comparison, left, right);
+    }
+
+    private static Expression createComparison(Comparison comparison, Expression first, Expression second) {
+        return new Call(comparison.getSymbol(), coerceOperands(first, second), DataType.BOOLEAN);
+    }
+
+    private static List<Expression> coerceOperands(Expression left, Expression right) {
+        Expression first = convertString(left, right.type());
+        Expression second = convertString(right, left.type());
+        if (second instanceof Constant constant) {
+            second = narrowConstant(constant, first.type());
+        }
+        if (TypeRules.hasSameEncoding(first.type(), second.type())) {
+            return List.of(first, second);
+        }
+        DataType type = TypeRules.findCommonType(first.type(), second.type());
+        if (TypeRules.isString(type)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "Cannot compare type=%s with type=%s".formatted(left.type(), right.type()));
+        }
+        // No DECIMAL may hold both operands. They are then compared as objects.
+        boolean mayOverflow = type.kind() == TypeKind.DECIMAL
+                && TypeRules.countIntegerDigits(type)
+                        < Math.max(
+                                TypeRules.countIntegerDigits(first.type()),
+                                TypeRules.countIntegerDigits(second.type()));
+        return mayOverflow
+                ? List.of(first, second)
+                : List.of(castExpression(first, type), castExpression(second, type));
+    }
+
+    private static Expression convertString(Expression operand, DataType otherType) {
+        if (!TypeRules.isString(operand.type()) || TypeRules.isString(otherType)) {
+            return operand;
+        }
+        if (operand.type().equals(TypeRules.NULL_TYPE) || otherType.equals(DataType.BOOLEAN)) {
+            return castExpression(operand, otherType);
+        }
+        Expression converted =
+                castExpression(operand, TypeRules.isTemporal(otherType) ? DataType.DATETIME : DataType.DOUBLE);
+        if (TypeRules.isExact(otherType)
+                && operand instanceof Constant constant
+                && constant.getValue() instanceof String text) {
+            return Constant.of(Casts.convertToDecimal(text));
+        }
+        return converted;
+    }
+
+    private static Expression narrowConstant(Constant constant, DataType type) {
+        Object value = constant.getValue();
+        boolean isSameFamily = (TypeRules.isExact(type) && TypeRules.isExact(constant.type()))
+                || (TypeRules.isTemporal(type) && TypeRules.isTemporal(constant.type()));
+        if (value == null || !isSameFamily) {
+            return constant;
+        }
+        return Casts.convertExactly(value, type)
+                .map(exact -> Constant.of(exact, type))
+                .orElse(constant);
+    }
+}

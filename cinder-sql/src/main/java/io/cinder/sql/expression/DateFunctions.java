@@ -1,0 +1,124 @@
+package io.cinder.sql.expression;
+
+import static io.cinder.core.schema.DataType.BIGINT;
+import static io.cinder.core.schema.DataType.DATE;
+import static io.cinder.core.schema.DataType.DATETIME;
+import static io.cinder.core.schema.DataType.STRING;
+
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Values;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.format.TextStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalAdjusters;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToIntFunction;
+
+/// Functions of dates and times. [ExpressionBinder] passes the time zone as the last argument to those that need it.
+final class DateFunctions {
+    private static final DataType EPOCH_SECONDS = DataType.ofDecimal(18, 6);
+
+    private DateFunctions() {}
+
+    static void registerFunctions(FunctionLibrary.Registry registry) {
+        registerFields(registry);
+        registry.addFunction(
+                "last_day",
+                DATE,
+                List.of(DATETIME),
+                row -> row.getDateTime(0).with(TemporalAdjusters.lastDayOfMonth()));
+        registry.addFunction(
+                "datediff",
+                BIGINT,
+                List.of(DATETIME, DATETIME),
+                row -> row.getDateTime(0).toLocalDate().toEpochDay()
+                        - row.getDateTime(1).toLocalDate().toEpochDay());
+        registry.addFunction(
+                "timestampdiff",
+                BIGINT,
+                List.of(STRING, DATETIME, DATETIME),
+                row -> getUnit(row).countUnits(row.getDateTime(1), row.getDateTime(2)));
+        registry.addFunction(
+                "timestampadd",
+                defineAdjustment(
+                        List.of(STRING, BIGINT, DATETIME),
+                        row -> getUnit(row).addUnits(row.getDateTime(2), row.getLong(1))));
+        registry.addFunction(
+                "date_trunc",
+                defineAdjustment(List.of(STRING, DATETIME), row -> getUnit(row).truncateTime(row.getDateTime(1))));
+        registry.addFunction(
+                "date_format",
+                new ScalarFunction(2, 2, _ -> List.of(DATETIME, STRING), _ -> STRING, DateFormatter::new));
+        registry.addFunction(
+                "unix_timestamp",
+                BIGINT,
+                List.of(DATETIME, STRING),
+                row -> row.getDateTime(0).atZone(ZoneId.of(row.getString(1))).toEpochSecond());
+        registry.addFunction(
+                "from_unixtime",
+                DATETIME,
+                List.of(EPOCH_SECONDS, STRING),
+                row -> convertZone(
+                        Values.decodeDateTime(Values.encodeLong(EPOCH_SECONDS, row.getDecimal(0))),
+                        "Z",
+                        row.getString(1)));
+        registry.addFunction(
+                "convert_tz",
+                DATETIME,
+                List.of(DATETIME, STRING, STRING),
+                row -> convertZone(row.getDateTime(0), row.getString(1), row.getString(2)));
+    }
+
+    private static void registerFields(FunctionLibrary.Registry registry) {
+        registry.addFunction("year", defineField(LocalDateTime::getYear));
+        registry.addFunction("quarter", defineField(time -> time.get(IsoFields.QUARTER_OF_YEAR)));
+        registry.addFunction("month", defineField(LocalDateTime::getMonthValue));
+        registry.addFunction("weekofyear", defineField(time -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR)));
+        registry.addFunction("day dayofmonth", defineField(LocalDateTime::getDayOfMonth));
+        registry.addFunction("dayofyear", defineField(LocalDateTime::getDayOfYear));
+        registry.addFunction(
+                "dayofweek", defineField(time -> time.getDayOfWeek().getValue() % 7 + 1));
+        registry.addFunction("weekday", defineField(time -> time.getDayOfWeek().getValue() - 1));
+        registry.addFunction("hour", defineField(LocalDateTime::getHour));
+        registry.addFunction("minute", defineField(LocalDateTime::getMinute));
+        registry.addFunction("second", defineField(LocalDateTime::getSecond));
+        registry.addFunction("microsecond", defineField(time -> time.get(ChronoField.MICRO_OF_SECOND)));
+        registry.addFunction(
+                "dayname",
+                STRING,
+                List.of(DATETIME),
+                row -> row.getDateTime(0).getDayOfWeek().getDisplayName(TextStyle.FULL, Locale.US));
+        registry.addFunction(
+                "monthname",
+                STRING,
+                List.of(DATETIME),
+                row -> row.getDateTime(0).getMonth().getDisplayName(TextStyle.FULL, Locale.US));
+    }
+
+    private static ScalarFunction defineField(ToIntFunction<LocalDateTime> field) {
+        return ScalarFunction.of(DataType.INT, List.of(DATETIME), row -> (long) field.applyAsInt(row.getDateTime(0)));
+    }
+
+    /// A DATE stays a DATE unless the unit is shorter than a day.
+    private static ScalarFunction defineAdjustment(List<DataType> parameterTypes, ScalarFunction.Body body) {
+        return ScalarFunction.of(DATETIME, parameterTypes, body).withResultType(arguments -> {
+            boolean isDateBased = DateUnit.findUnit(arguments.getFirst())
+                    .filter(DateUnit::isDateBased)
+                    .isPresent();
+            return isDateBased && arguments.getLast().type().equals(DATE) ? DATE : DATETIME;
+        });
+    }
+
+    private static DateUnit getUnit(Arguments row) {
+        return DateUnit.parseUnit(row.getString(0));
+    }
+
+    private static LocalDateTime convertZone(LocalDateTime time, String sourceZone, String targetZone) {
+        return time.atZone(ZoneId.of(sourceZone))
+                .withZoneSameInstant(ZoneId.of(targetZone))
+                .toLocalDateTime();
+    }
+}

@@ -1,0 +1,172 @@
+package io.cinder.sql.expression;
+
+import static io.cinder.sql.expression.Coercions.castExpression;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.sql.expression.Expression.Call;
+import io.cinder.sql.expression.Expression.Constant;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/// Creates typed calls: it checks arguments, inserts casts, reduces synonyms and folds constants. Immutable.
+///
+/// @param currentTime the value of `NOW()`
+public record ExpressionBinder(ZoneId timeZone, Instant currentTime) {
+    public Expression bindCall(String function, Expression... arguments) {
+        return bindCall(function, List.of(arguments));
+    }
+
+    /// @param function a lower-case function name, or an operator
+    public Expression bindCall(String function, List<Expression> arguments) {
+        Expression bound = bindSpecialForm(new Invocation(function, arguments));
+        if (bound instanceof Call call && call.arguments().stream().allMatch(Constant.class::isInstance)) {
+            ColumnVector result = Evaluator.compileExpression(call).evaluateBatch(new ColumnBatch(List.of(), 1));
+            return Constant.of(result.getObject(0), call.type());
+        }
+        return bound;
+    }
+
+    /// The average of integers is a DOUBLE, even if their sum is a DECIMAL.
+    public Expression bindAverage(DataType valueType, Expression sum, Expression count) {
+        return bindCall("/", TypeRules.isInteger(valueType) ? castExpression(sum, DataType.DOUBLE) : sum, count);
+    }
+
+    private Expression bindSpecialForm(Invocation call) {
+        List<Expression> arguments = call.arguments();
+        return switch (call.function()) {
+            case "=", "<>", "<", "<=", ">", ">=" ->
+                Coercions.bindComparison(
+                        Comparison.findComparison(call.function()).orElseThrow(),
+                        call.getArgument(0, 2),
+                        arguments.get(1));
+            case "and", "or", "not" ->
+                new Call(call.function(), castArguments(arguments, DataType.BOOLEAN), DataType.BOOLEAN);
+            case "is null", "isnull" -> new Call("is null", List.of(call.getArgument(0, 1)), DataType.BOOLEAN);
+            case "is true" ->
+                bindCall("coalesce", castExpression(call.getArgument(0, 1), DataType.BOOLEAN), Constant.of(false));
+            case "is false" -> bindCall("is true", bindCall("not", arguments));
+            case "is not null", "is not true", "is not false" ->
+                bindCall("not", bindCall(call.function().replace("not ", ""), arguments));
+            case "is not distinct from" ->
+                bindCall(
+                        "coalesce",
+                        bindCall("=", arguments),
+                        bindCall("and", bindCall("is null", arguments.get(0)), bindCall("is null", arguments.get(1))));
+            case "is distinct from" -> bindCall("not", bindCall("is not distinct from", arguments));
+            case "case" -> bindCase(arguments);
+            case "if" -> bindCase(call.checkArgumentCount(3, 3));
+            case "nullif" ->
+                bindCall("case", bindCall("=", call.checkArgumentCount(2, 2)), Constant.NULL, arguments.getFirst());
+            case "coalesce", "ifnull", "nvl" -> {
+                DataType type = Coercions.findCommonType(call.checkArgumentCount(1, Integer.MAX_VALUE));
+                yield new Call("coalesce", castArguments(arguments, type), type);
+            }
+            case "concat_ws" -> bindSeparatedConcatenation(call.checkArgumentCount(2, Integer.MAX_VALUE));
+            default -> bindDateForm(call);
+        };
+    }
+
+    private Expression bindDateForm(Invocation call) {
+        List<Expression> arguments = call.arguments();
+        Constant zone = Constant.of(timeZone.normalized().getId());
+        return switch (call.function()) {
+            case "now", "current_timestamp", "localtimestamp" -> getCurrentTime(call, timeZone);
+            case "utc_timestamp" -> getCurrentTime(call, ZoneOffset.UTC);
+            case "curdate", "current_date" -> castExpression(getCurrentTime(call, timeZone), DataType.DATE);
+            case "date", "to_date" -> castExpression(call.getArgument(0, 1), DataType.DATE);
+            case "timestamp" -> castExpression(call.getArgument(0, 1), DataType.DATETIME);
+            case "date_trunc" ->
+                bindFunction(
+                        call.function(),
+                        DateUnit.findUnit(call.getArgument(1, 2)).isPresent() ? arguments.reversed() : arguments);
+            case "unix_timestamp" ->
+                bindFunction(
+                        call.function(), List.of(arguments.isEmpty() ? bindCall("now") : call.getArgument(0, 1), zone));
+            case "from_unixtime" -> {
+                Expression time = bindFunction(
+                        call.function(), List.of(call.checkArgumentCount(1, 2).getFirst(), zone));
+                yield arguments.size() == 1
+                        ? time
+                        : bindCall("date_format", bindCall("from_unixtime", arguments.getFirst()), arguments.get(1));
+            }
+            default -> bindFunction(call.function(), arguments);
+        };
+    }
+
+    private Expression getCurrentTime(Invocation call, ZoneId zone) {
+        DataType type = DataType.ofDateTime(0);
+        if (!call.arguments().isEmpty()
+                && call.getArgument(0, 1) instanceof Constant constant
+                && constant.getValue() instanceof Long scale) {
+            type = DataType.ofDateTime(scale.intValue());
+        }
+        return castExpression(Constant.of(Casts.castValue(LocalDateTime.ofInstant(currentTime, zone), type)), type);
+    }
+
+    /// Puts the separator before each value that is not NULL, and then removes the first one.
+    private Expression bindSeparatedConcatenation(List<Expression> arguments) {
+        Expression separator = arguments.getFirst();
+        List<Expression> parts = arguments.stream()
+                .skip(1)
+                .map(value -> bindCall("coalesce", bindCall("concat", separator, value), Constant.of("")))
+                .toList();
+        return bindCall(
+                "substring",
+                bindCall("concat", parts),
+                bindCall("+", bindCall("char_length", separator), Constant.of(1L)));
+    }
+
+    /// The arguments are pairs of a condition and a result, and then the default result.
+    private static Expression bindCase(List<Expression> arguments) {
+        IntPredicate isResult = index -> index % 2 == 1 || index == arguments.size() - 1;
+        DataType type = Coercions.findCommonType(IntStream.range(0, arguments.size())
+                .filter(isResult)
+                .mapToObj(arguments::get)
+                .toList());
+        List<Expression> coerced = IntStream.range(0, arguments.size())
+                .mapToObj(index -> castExpression(arguments.get(index), isResult.test(index) ? type : DataType.BOOLEAN))
+                .toList();
+        return new Call("case", coerced, type);
+    }
+
+    private static Expression bindFunction(String name, List<Expression> arguments) {
+        ScalarFunction function = FunctionLibrary.getFunction(name);
+        new Invocation(name, arguments).checkArgumentCount(function.minArgumentCount(), function.maxArgumentCount());
+        DataType resultType = function.resultType().apply(arguments);
+        List<DataType> types = function.parameterTypes().apply(arguments);
+        List<Expression> coerced = IntStream.range(0, arguments.size())
+                .mapToObj(index -> castExpression(arguments.get(index), types.get(Math.min(index, types.size() - 1))))
+                .toList();
+        return new Call(name, coerced, resultType);
+    }
+
+    private static List<Expression> castArguments(List<Expression> arguments, DataType type) {
+        return arguments.stream()
+                .map(argument -> castExpression(argument, type))
+                .toList();
+    }
+
+    private record Invocation(String function, List<Expression> arguments) {
+        List<Expression> checkArgumentCount(int min, int max) {
+            if (arguments.size() < min || arguments.size() > max) {
+                throw new CinderException(
+                        ErrorCode.INVALID_QUERY,
+                        "Function '%s' does not accept argumentCount=%d".formatted(function, arguments.size()));
+            }
+            return arguments;
+        }
+
+        Expression getArgument(int index, int expectedCount) {
+            return checkArgumentCount(expectedCount, expectedCount).get(index);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.cinder.sql.expression;
+
+import com.google.common.collect.ImmutableMap;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import java.util.Arrays;
+import java.util.List;
+
+/// The scalar functions by lower-case name.
+final class FunctionLibrary {
+    private static final ImmutableMap<String, ScalarFunction> FUNCTIONS = createFunctions();
+
+    private FunctionLibrary() {}
+
+    @FunctionalInterface
+    interface Registry {
+        /// @param names synonyms, separated by spaces
+        void addFunction(String names, ScalarFunction function);
+
+        default void addFunction(
+                String names, DataType resultType, List<DataType> parameterTypes, ScalarFunction.Body body) {
+            addFunction(names, ScalarFunction.of(resultType, parameterTypes, body));
+        }
+    }
+
+    static ScalarFunction getFunction(String name) {
+        ScalarFunction function = FUNCTIONS.get(name);
+        if (function == null) {
+            throw new CinderException(ErrorCode.INVALID_QUERY, "Unknown function '%s'".formatted(name));
+        }
+        return function;
+    }
+
+    private static ImmutableMap<String, ScalarFunction> createFunctions() {
+        ImmutableMap.Builder<String, ScalarFunction> functions = ImmutableMap.builder();
+        Registry registry =
+                (names, function) -> Arrays.stream(names.split(" ")).forEach(name -> functions.put(name, function));
+        NumericFunctions.registerFunctions(registry);
+        StringFunctions.registerFunctions(registry);
+        DateFunctions.registerFunctions(registry);
+        return functions.buildOrThrow();
+    }
+}

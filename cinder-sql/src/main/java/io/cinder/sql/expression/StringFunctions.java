@@ -1,0 +1,139 @@
+package io.cinder.sql.expression;
+
+import static io.cinder.core.schema.DataType.BIGINT;
+import static io.cinder.core.schema.DataType.BOOLEAN;
+import static io.cinder.core.schema.DataType.STRING;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
+import com.google.common.base.Utf8;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+
+/// Functions of strings. Positions count code points from 1.
+final class StringFunctions {
+    private static final CharMatcher SPACE = CharMatcher.is(' ');
+
+    private StringFunctions() {}
+
+    static void registerFunctions(FunctionLibrary.Registry registry) {
+        registry.addFunction("upper ucase", defineMapping(text -> text.toUpperCase(Locale.ROOT)));
+        registry.addFunction("lower lcase", defineMapping(text -> text.toLowerCase(Locale.ROOT)));
+        registry.addFunction("trim", defineMapping(SPACE::trimFrom));
+        registry.addFunction("ltrim", defineMapping(SPACE::trimLeadingFrom));
+        registry.addFunction("rtrim", defineMapping(SPACE::trimTrailingFrom));
+        registry.addFunction(
+                "reverse",
+                defineMapping(text -> new StringBuilder(text).reverse().toString()));
+        registry.addFunction(
+                "length octet_length", BIGINT, List.of(STRING), row -> (long) Utf8.encodedLength(row.getString(0)));
+        registry.addFunction(
+                "char_length character_length", BIGINT, List.of(STRING), row -> countCodePoints(row.getString(0)));
+        registry.addFunction(
+                "concat",
+                ScalarFunction.of(STRING, List.of(STRING), row -> Joiner.on("").join(row.values()))
+                        .withArgumentCount(1, Integer.MAX_VALUE));
+        registry.addFunction(
+                "substring substr mid",
+                ScalarFunction.of(STRING, List.of(STRING, BIGINT), StringFunctions::computeSubstring)
+                        .withArgumentCount(2, 3));
+        registry.addFunction(
+                "left", STRING, List.of(STRING, BIGINT), row -> sliceText(row.getString(0), 0, row.getLong(1)));
+        registry.addFunction("right", STRING, List.of(STRING, BIGINT), row -> {
+            long length = Math.max(0, row.getLong(1));
+            return sliceText(row.getString(0), Math.max(0, countCodePoints(row.getString(0)) - length), length);
+        });
+        registry.addFunction("replace", STRING, List.of(STRING, STRING, STRING), StringFunctions::replaceText);
+        registry.addFunction(
+                "instr", BIGINT, List.of(STRING, STRING), row -> findPosition(row.getString(0), row.getString(1)));
+        registry.addFunction(
+                "locate position",
+                BIGINT,
+                List.of(STRING, STRING),
+                row -> findPosition(row.getString(1), row.getString(0)));
+        registry.addFunction(
+                "lpad",
+                STRING,
+                List.of(STRING, BIGINT, STRING),
+                row -> createPadding(row) + sliceText(row.getString(0), 0, row.getLong(1)));
+        registry.addFunction(
+                "rpad",
+                STRING,
+                List.of(STRING, BIGINT, STRING),
+                row -> sliceText(row.getString(0), 0, row.getLong(1)) + createPadding(row));
+        registry.addFunction(
+                "starts_with",
+                BOOLEAN,
+                List.of(STRING, STRING),
+                row -> row.getString(0).startsWith(row.getString(1)));
+        registry.addFunction(
+                "ends_with",
+                BOOLEAN,
+                List.of(STRING, STRING),
+                row -> row.getString(0).endsWith(row.getString(1)));
+        registry.addFunction("like", new ScalarFunction(2, 3, _ -> List.of(STRING), _ -> BOOLEAN, LikeMatcher::new));
+    }
+
+    private static ScalarFunction defineMapping(UnaryOperator<String> mapping) {
+        return ScalarFunction.of(STRING, List.of(STRING), row -> mapping.apply(row.getString(0)));
+    }
+
+    private static long countCodePoints(String text) {
+        return text.codePointCount(0, text.length());
+    }
+
+    private static String computeSubstring(Arguments row) {
+        long position = row.getLong(1);
+        long start = position < 0 ? countCodePoints(row.getString(0)) + position : position - 1;
+        return sliceText(row.getString(0), start, row.getCount() == 2 ? Long.MAX_VALUE : row.getLong(2));
+    }
+
+    private static String sliceText(String text, long start, long length) {
+        long remainingCount = countCodePoints(text) - start;
+        if (start < 0 || remainingCount <= 0 || length <= 0) {
+            return "";
+        }
+        int offset = text.offsetByCodePoints(0, (int) start);
+        return text.substring(offset, text.offsetByCodePoints(offset, (int) Math.min(length, remainingCount)));
+    }
+
+    private static long findPosition(String text, String substring) {
+        int offset = text.indexOf(substring);
+        return offset < 0 ? 0 : text.codePointCount(0, offset) + 1L;
+    }
+
+    private static String replaceText(Arguments row) {
+        String text = row.getString(0);
+        String target = row.getString(1);
+        if (target.isEmpty()) {
+            return text;
+        }
+        int keptLength = text.replace(target, "").length();
+        long matchCount = ((long) text.length() - keptLength) / target.length();
+        checkLength(keptLength + matchCount * row.getString(2).length());
+        return text.replace(target, row.getString(2));
+    }
+
+    private static String createPadding(Arguments row) {
+        checkLength(row.getLong(1));
+        long length = Math.max(0, row.getLong(1)) - countCodePoints(row.getString(0));
+        String unit = row.getString(2);
+        if (length <= 0 || unit.isEmpty()) {
+            return "";
+        }
+        return sliceText(unit.repeat((int) Math.ceilDiv(length, countCodePoints(unit))), 0, length);
+    }
+
+    private static void checkLength(long length) {
+        if (length > DataType.MAX_STRING_BYTES) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A string result has length=%d, which exceeds maxLength=%d"
+                            .formatted(length, DataType.MAX_STRING_BYTES));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.cinder.sql.planner;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.ExpressionBinder;
+import java.util.List;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.TableScan;
+
+/// Parses a scalar expression outside a query, such as a column mapping of a load. Thread-safe.
+public final class ExpressionParser {
+    private static final String TABLE_NAME = "input";
+
+    private ExpressionParser() {}
+
+    /// Returns an expression whose references are indexes into `inputColumns`. It takes milliseconds, and over a
+    /// second on first use, so the event loop must not call it.
+    public static Expression parseExpression(String text, List<Column> inputColumns, ExpressionBinder binder) {
+        NormalizedQuery expression = NormalizedQuery.of(text, List.of());
+        // The second item keeps Calcite from removing a projection that only repeats the input.
+        var query = new NormalizedQuery(
+                text,
+                expression.tokens(),
+                "SELECT (%s), TRUE FROM `%s`".formatted(expression.text(), TABLE_NAME),
+                expression.constants());
+        RelNode root = LogicalPlanner.planQuery(
+                        query, TABLE_NAME, List.of(new SourceTable(TABLE_NAME, TABLE_NAME, inputColumns)))
+                .root();
+        List<DataType> inputTypes = inputColumns.stream().map(Column::type).toList();
+        return inlineProjections(root, new RexTranslator(binder, query.constants(), inputTypes), text)
+                .getFirst();
+    }
+
+    private static List<Expression> inlineProjections(RelNode node, RexTranslator tableTranslator, String text) {
+        if (node instanceof TableScan) {
+            return Expression.createReferences(tableTranslator.inputTypes());
+        }
+        if (!(node instanceof Project project)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "expression='%s' must not contain an aggregate or a subquery".formatted(text));
+        }
+        List<Expression> inputs = inlineProjections(project.getInput(), tableTranslator, text);
+        return new RexTranslator(tableTranslator.binder(), tableTranslator.constants(), Expression.getTypes(inputs))
+                .translateExpressions(project.getProjects()).stream()
+                        .map(expression ->
+                                expression.replaceReferences(reference -> inputs.get(reference.columnIndex())))
+                        .toList();
+    }
+}

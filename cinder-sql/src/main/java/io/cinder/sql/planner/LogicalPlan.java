@@ -1,0 +1,23 @@
+package io.cinder.sql.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.rel.RelNode;
+
+/// The relational algebra of all queries with one normalized text. Threads share it, for reading only.
+///
+/// @param selectItemIndexes by column index, the select item of each column that has no name of its own
+public record LogicalPlan(
+        RelNode root, List<SourceTable> tables, List<String> fieldNames, Map<Integer, Integer> selectItemIndexes) {
+    public List<String> getColumnNames(NormalizedQuery query) {
+        List<String> names = new ArrayList<>(fieldNames);
+        List<String> itemTexts = query.getSelectItemTexts();
+        selectItemIndexes.forEach((columnIndex, itemIndex) -> names.set(columnIndex, itemTexts.get(itemIndex)));
+        return names;
+    }
+
+    public boolean isNullable(int columnIndex) {
+        return root.getRowType().getFieldList().get(columnIndex).getType().isNullable();
+    }
+}

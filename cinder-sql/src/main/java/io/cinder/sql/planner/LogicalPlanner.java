@@ -1,0 +1,196 @@
+package io.cinder.sql.planner;
+
+import com.google.common.base.Throwables;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.sql.statement.Token;
+import io.cinder.sql.statement.Tokenizer;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.config.CalciteConnectionConfig;
+import org.apache.calcite.config.CalciteConnectionProperty;
+import org.apache.calcite.config.Lex;
+import org.apache.calcite.config.NullCollation;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.RelFactories;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.type.RelDataTypeSystem;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.runtime.CalciteException;
+import org.apache.calcite.schema.impl.AbstractSchema;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
+import org.apache.calcite.sql.validate.SqlConformance;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.apache.calcite.sql2rel.RelDecorrelator;
+import org.apache.calcite.sql2rel.RelFieldTrimmer;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.apache.calcite.tools.RelBuilder;
+import org.jspecify.annotations.Nullable;
+
+/// Parses, validates and optimizes a query. Thread-safe.
+public final class LogicalPlanner {
+    private static final SqlConformance CONFORMANCE = SqlConformanceEnum.MYSQL_5;
+    private static final SqlParser.Config PARSER_CONFIG = SqlParser.config()
+            .withLex(Lex.MYSQL)
+            .withConformance(CONFORMANCE)
+            .withIdentifierMaxLength(Integer.MAX_VALUE);
+    private static final SqlValidator.Config VALIDATOR_CONFIG = SqlValidator.Config.DEFAULT
+            .withConformance(CONFORMANCE)
+            .withIdentifierExpansion(true)
+            .withDefaultNullCollation(NullCollation.LOW);
+    private static final SqlToRelConverter.Config CONVERTER_CONFIG =
+            SqlToRelConverter.config().withInSubQueryThreshold(Integer.MAX_VALUE);
+    private static final List<RelOptRule> SUBQUERY_RULES = List.of(
+            CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
+            CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE,
+            CoreRules.JOIN_SUB_QUERY_TO_CORRELATE);
+    private static final List<RelOptRule> FILTER_RULES = List.of(
+            CoreRules.FILTER_INTO_JOIN,
+            CoreRules.JOIN_CONDITION_PUSH,
+            CoreRules.FILTER_PROJECT_TRANSPOSE,
+            CoreRules.FILTER_AGGREGATE_TRANSPOSE,
+            CoreRules.FILTER_MERGE);
+
+    private LogicalPlanner() {}
+
+    /// @param database the database of unqualified table names
+    public static LogicalPlan planQuery(NormalizedQuery query, @Nullable String database, List<SourceTable> tables) {
+        try {
+            SqlNode statement = SqlParser.create(query.text(), PARSER_CONFIG).parseQuery();
+            return planStatement(statement, createCatalogReader(database, tables));
+        } catch (SqlParseException failure) {
+            throw convertSyntaxError(query, failure);
+        } catch (CalciteException failure) {
+            String message = String.valueOf(Throwables.getRootCause(failure).getMessage());
+            boolean isMissingTable = message.startsWith("Object '");
+            throw new CinderException(
+                    isMissingTable ? ErrorCode.TABLE_NOT_FOUND : ErrorCode.INVALID_QUERY,
+                    isMissingTable ? message.replaceFirst("Object", "Table or database") : message,
+                    failure);
+        } catch (StackOverflowError overflow) {
+            throw createNestingError(overflow);
+        }
+    }
+
+    private static CinderException convertSyntaxError(NormalizedQuery query, SqlParseException failure) {
+        if (failure.getCause() instanceof StackOverflowError overflow) {
+            return createNestingError(overflow);
+        }
+        Token token = query.tokens().getLast();
+        if (failure.getPos() != null && !String.valueOf(failure.getMessage()).startsWith("Encountered \"<EOF>")) {
+            token = query.tokens()
+                    .get(Math.clamp(
+                            failure.getPos().getLineNum() - 1L,
+                            0,
+                            query.tokens().size() - 1));
+        }
+        return Tokenizer.createSyntaxError(
+                query.sql(),
+                token.startOffset(),
+                token.kind() == Token.Kind.END
+                        ? "the query is incomplete"
+                        : "near '%.40s'".formatted(query.sql().substring(token.startOffset())));
+    }
+
+    private static CinderException createNestingError(StackOverflowError overflow) {
+        return new CinderException(ErrorCode.LIMIT_EXCEEDED, "The query is nested too deeply", overflow);
+    }
+
+    private static CalciteCatalogReader createCatalogReader(@Nullable String database, List<SourceTable> tables) {
+        CalciteSchema root = CalciteSchema.createRootSchema(false, false);
+        Map<String, CalciteSchema> schemas = new HashMap<>();
+        for (SourceTable table : tables) {
+            schemas.computeIfAbsent(table.databaseName(), name -> root.add(name, new AbstractSchema()))
+                    .add(table.name(), table.createCalciteTable());
+        }
+        return new CalciteCatalogReader(
+                root,
+                database == null ? List.of() : List.of(database),
+                new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT),
+                CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
+    }
+
+    private static LogicalPlan planStatement(SqlNode statement, CalciteCatalogReader catalog) {
+        Iterator<Integer> unnamedItems = findUnnamedItems(statement).iterator();
+        SqlValidator validator = SqlValidatorUtil.newValidator(
+                new OpaqueOperatorTable(), catalog, catalog.getTypeFactory(), VALIDATOR_CONFIG);
+        RelOptCluster cluster = RelOptCluster.create(
+                new HepPlanner(HepProgram.builder().build()), new RexBuilder(catalog.getTypeFactory()));
+        RelRoot root = new SqlToRelConverter(
+                        null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, CONVERTER_CONFIG)
+                .convertQuery(validator.validate(statement), false, true);
+
+        List<String> fieldNames = root.validatedRowType.getFieldNames();
+        Map<Integer, Integer> selectItemIndexes = new HashMap<>();
+        for (int index = 0; index < fieldNames.size() && unnamedItems.hasNext(); index++) {
+            if (SqlUtil.isGeneratedAlias(fieldNames.get(index))) {
+                selectItemIndexes.put(index, unnamedItems.next());
+            }
+        }
+        RelNode withoutSubqueries = applyRules(root.project(), SUBQUERY_RULES);
+        return new LogicalPlan(
+                optimizePlan(withoutSubqueries),
+                streamTables(withoutSubqueries).distinct().toList(),
+                fieldNames,
+                selectItemIndexes);
+    }
+
+    private static RelNode optimizePlan(RelNode plan) {
+        RelBuilder builder = RelFactories.LOGICAL_BUILDER.create(plan.getCluster(), null);
+        RelNode decorrelated = RelDecorrelator.decorrelateQuery(plan, builder);
+        return new RelFieldTrimmer(null, builder).trim(applyRules(decorrelated, FILTER_RULES));
+    }
+
+    private static RelNode applyRules(RelNode plan, List<RelOptRule> rules) {
+        var planner =
+                new HepPlanner(HepProgram.builder().addRuleCollection(rules).build());
+        planner.setRoot(plan);
+        return planner.findBestExp();
+    }
+
+    private static Stream<SourceTable> streamTables(RelNode node) {
+        return node instanceof TableScan scan
+                ? Stream.of(SourceTable.of(scan))
+                : node.getInputs().stream().flatMap(LogicalPlanner::streamTables);
+    }
+
+    private static List<Integer> findUnnamedItems(SqlNode query) {
+        return switch (query) {
+            case SqlSelect select ->
+                IntStream.range(0, select.getSelectList().size())
+                        .filter(index ->
+                                SqlValidatorUtil.alias(select.getSelectList().get(index)) == null)
+                        .boxed()
+                        .toList();
+            case SqlOrderBy orderBy -> findUnnamedItems(orderBy.query);
+            case SqlWith with -> findUnnamedItems(with.body);
+            case SqlCall call when call.isA(SqlKind.SET_QUERY) -> findUnnamedItems(call.operand(0));
+            default ->
+                throw new CinderException(ErrorCode.SYNTAX_ERROR, "Expected a query, but found " + query.getKind());
+        };
+    }
+}

@@ -1,0 +1,45 @@
+package io.cinder.sql.planner;
+
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import java.util.List;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/// A table that a query can name.
+public record SourceTable(String databaseName, String name, List<Column> columns) {
+    public static SourceTable of(TableScan scan) {
+        return scan.getTable().unwrapOrThrow(CalciteTable.class).source;
+    }
+
+    public String getQualifiedName() {
+        return databaseName + "." + name;
+    }
+
+    AbstractTable createCalciteTable() {
+        return new CalciteTable(this);
+    }
+
+    private static final class CalciteTable extends AbstractTable {
+        private final SourceTable source;
+
+        CalciteTable(SourceTable source) {
+            this.source = source;
+        }
+
+        @Override
+        public RelDataType getRowType(RelDataTypeFactory factory) {
+            RelDataTypeFactory.Builder fields = factory.builder();
+            for (Column column : source.columns()) {
+                fields.add(
+                                column.name(),
+                                column.type().equals(DataType.BOOLEAN) ? SqlTypeName.BOOLEAN : SqlTypeName.ANY)
+                        .nullable(column.nullable());
+            }
+            return fields.build();
+        }
+    }
+}
