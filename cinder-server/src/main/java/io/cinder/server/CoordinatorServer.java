@@ -3,7 +3,6 @@ package io.cinder.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.coordinator.Coordinator;
-import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.OfflineStateMachine;
 import io.cinder.coordinator.consensus.ConsensusConfig;
 import io.cinder.coordinator.consensus.GroupRecovery;
@@ -53,7 +52,12 @@ public final class CoordinatorServer {
 
     private static RaftReplicatedLog startLog(ServerProcess process, CoordinatorOptions options, RocksDbStore store) {
         var coordinator = new Coordinator(
-                process.environment, process.rpc, store, CoordinatorConfig.DEFAULT, options.name, process.registry);
+                process.environment,
+                process.rpc,
+                store,
+                options.createCoordinatorConfig(),
+                options.name,
+                process.registry);
         var log = new RaftReplicatedLog(
                 process.environment,
                 process.rpc,

@@ -1,5 +1,7 @@
 package io.cinder.server;
 
+import io.cinder.server.sql.NodeExecutor;
+import io.cinder.sql.statement.NodeStatement;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.Loader;
 import io.cinder.load.push.PushService;
@@ -105,6 +107,7 @@ public final class NodeServer {
                 SessionParser::parseStatement, new SessionExecutor(statements.getSessions(), queries));
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
+        statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
         new InformationSchema(engine, node.metadata(), process.authenticator).registerTables();
         return statements;

@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
 /// `cinder bench`. A wrong answer fails the command; a missed target is only reported.
 @Command(
         name = "bench",
+        subcommands = ControlPlaneCommand.class,
         description =
                 "Measure pushes and queries, and check every answer. Without --dir or --url, it starts a temporary cluster. The last line of output is JSON.")
 public final class BenchCommand extends BaseCommand {
@@ -53,15 +54,9 @@ public final class BenchCommand extends BaseCommand {
         }
         getErrorOutput().println("Starting a temporary cluster...");
         try (var temporary = TemporaryCluster.start(clusterOptions)) {
-            int exitCode = 1;
-            try {
-                exitCode = runBenchmark(temporary.getCluster().getClientConfig(), Optional.of(temporary.getCluster()));
-                return exitCode;
-            } finally {
-                if (exitCode != 0) {
-                    getErrorOutput().println("Logs and data are kept in " + temporary.keepDirectory());
-                }
-            }
+            LocalCluster cluster = temporary.getCluster();
+            return temporary.runKeepingFailure(
+                    () -> runBenchmark(cluster.getClientConfig(), Optional.of(cluster)), getErrorOutput());
         }
     }
 
@@ -74,13 +69,17 @@ public final class BenchCommand extends BaseCommand {
         try (var monitor = new ClusterMonitor(config, coordinators);
                 var database = new SalesDatabase(config)) {
             SalesTable table = database.createTable("sales", options.getShape(), options.seed);
-            var context = new BenchContext(options, database, table, monitor, localCluster, createReport(monitor));
+            var context = new BenchContext(
+                    options, database, table, monitor, localCluster, createReport(monitor), getErrorOutput());
             if (options.diskState == DiskState.OLD) {
                 context.requireLocalCluster().backUpDisks();
             }
             warmUp(context);
             getErrorOutput().printf("Running scenario %s in database %s...%n", options.scenario, database.getName());
             options.scenario.run(context);
+            // Connections from before a restart would fail.
+            context.getNodeIndexes()
+                    .forEach(nodeIndex -> database.getNode(nodeIndex).close());
             table.checkAllReplicas();
             if (!keepData && database.getWrongAnswerCount() == 0) {
                 database.drop();

@@ -1,7 +1,6 @@
 package io.cinder.cli.bench;
 
 import io.cinder.cli.cluster.LocalCluster;
-import io.cinder.cli.cluster.ProcessStatistics;
 import io.cinder.cli.support.RawResponse;
 import io.cinder.cli.workload.DashboardQuery;
 import io.cinder.cli.workload.RequestSample;
@@ -9,6 +8,7 @@ import io.cinder.cli.workload.RequestSamples;
 import io.cinder.cli.workload.SalesDatabase;
 import io.cinder.cli.workload.SalesTable;
 import io.cinder.cli.workload.Traffic;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +25,8 @@ record BenchContext(
         SalesTable table,
         ClusterMonitor monitor,
         Optional<LocalCluster> localCluster,
-        BenchReport report) {
+        BenchReport report,
+        PrintWriter progressOutput) {
     /// The target for each replica of a settled cluster.
     static final int MAX_SETTLED_SEGMENT_COUNT = 20;
 
@@ -91,11 +92,6 @@ record BenchContext(
     }
 
     void reportPeakMemory() {
-        localCluster.ifPresent(cluster -> report.addFigure(
-                "peakResidentMb",
-                cluster.getProcesses().stream()
-                                .mapToLong(process -> ProcessStatistics.getPeakResidentBytes(process.getPid()))
-                                .sum()
-                        / 1e6));
+        localCluster.ifPresent(cluster -> report.addFigure("peakResidentMb", cluster.getPeakResidentBytes() / 1e6));
     }
 }

@@ -37,6 +37,19 @@ final class BenchOptions {
     @Nullable
     Long batchBytes;
 
+    @Option(
+            names = "--size-spread",
+            paramLabel = "RATIO",
+            description =
+                    "Batch sizes are log-uniform from --batch-size divided by this to --batch-size. Default: ${DEFAULT-VALUE}.")
+    double sizeSpread = 1;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "COUNT",
+            description = "Replicas with old data in many-replicas and day. Default: ${DEFAULT-VALUE}.")
+    int coldReplicaCount = 60_000;
+
     @Option(names = "--buckets", paramLabel = "COUNT", description = "Buckets of the table; steady: 32.")
     @Nullable
     Integer bucketCount;
@@ -106,6 +119,11 @@ final class BenchOptions {
         long size = requireNonNullElse(batchBytes, scenario.batchBytes);
         checkArgument(
                 size > 0 && size <= MAX_BATCH_BYTES, "--batch-size=%s is outside 1..%s bytes", size, MAX_BATCH_BYTES);
+        checkArgument(
+                sizeSpread == 1 || (sizeSpread > 1 && totalBytes == null),
+                "--size-spread=%s must be at least 1, and excludes --total-size",
+                sizeSpread);
+        checkArgument(coldReplicaCount > 0, "--replicas=%s is not positive", coldReplicaCount);
         checkArgument(getClientCount() > 0, "--clients=%s is not positive", clientCount);
         checkArgument(
                 pushesPerSecond >= 0 && queriesPerSecond >= 0,
@@ -124,7 +142,8 @@ final class BenchOptions {
         return new SalesTable.Shape(
                 requireNonNullElse(bucketCount, scenario.bucketCount),
                 format,
-                Math.toIntExact(requireNonNullElse(batchBytes, scenario.batchBytes)));
+                Math.toIntExact(requireNonNullElse(batchBytes, scenario.batchBytes)),
+                sizeSpread);
     }
 
     int getClientCount() {

@@ -16,7 +16,12 @@ enum Scenario {
     RETRY_OVERLAP(1, 50_000_000, 30, 0),
     SHORT_TIMEOUT(1, 50_000_000, 30, 0),
     OVERLOAD(32, 1_000_000, 32, 10),
-    SOAK(8, 64_000, 32, 1_800);
+    SOAK(8, 64_000, 32, 1_800),
+    MANY_REPLICAS(4, 1_000_000, 32, 20),
+    ROLLING_RESTART(8, 64_000, 32, 10),
+    RACK_LOSS(8, 64_000, 32, 10),
+    REPLACE_NODE(8, 64_000, 32, 10),
+    DAY(8, 2_500_000, 32, 1_200);
 
     final int clientCount;
     final long batchBytes;
@@ -44,6 +49,11 @@ enum Scenario {
             case SHORT_TIMEOUT -> new RetryScenario(context).runShortTimeout();
             case OVERLOAD -> new OverloadScenario(context).run();
             case SOAK -> new SoakScenario(context).run();
+            case MANY_REPLICAS -> new ManyReplicasScenario(context).run();
+            case ROLLING_RESTART -> new MaintenanceScenario(context).runRollingRestart();
+            case RACK_LOSS -> new MaintenanceScenario(context).runRackLoss();
+            case REPLACE_NODE -> new MaintenanceScenario(context).runNodeReplacement();
+            case DAY -> new DayScenario(context).run();
         }
     }
 

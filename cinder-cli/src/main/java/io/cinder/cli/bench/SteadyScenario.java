@@ -1,10 +1,10 @@
 package io.cinder.cli.bench;
 
 import com.google.common.base.CaseFormat;
+import io.cinder.cli.cluster.ProcessStatistics;
 import io.cinder.cli.workload.DashboardQuery;
 import io.cinder.cli.workload.RequestSamples;
 import io.cinder.cli.workload.Traffic;
-import java.time.Duration;
 import java.util.OptionalLong;
 
 /// Load without faults: latency, throughput and CPU cost, then queries and stored bytes of the settled table.
@@ -15,9 +15,10 @@ record SteadyScenario(BenchContext context) {
     void run() {
         BenchReport report = context.report();
         ClusterMonitor.Metrics before = context.monitor().fetchAllMetrics();
-        Duration clientCpuBefore = getClientCpuTime();
+        long clientPid = ProcessHandle.current().pid();
+        double initialClientCpuSeconds = ProcessStatistics.getCpuSeconds(clientPid);
         Traffic traffic = runTraffic();
-        Duration clientCpuTime = getClientCpuTime().minus(clientCpuBefore);
+        double clientCpuSeconds = ProcessStatistics.getCpuSeconds(clientPid) - initialClientCpuSeconds;
         long endNanos = System.nanoTime();
         boolean settled = context.monitor().waitUntilSettled();
         double settleSeconds = (System.nanoTime() - endNanos) / 1e9;
@@ -28,7 +29,7 @@ record SteadyScenario(BenchContext context) {
         double cpuSeconds = after.getCpuSeconds() - before.getCpuSeconds();
         report.addFigure("serverCpuSeconds", cpuSeconds);
         report.addFigure("mbPerCpuSecond", inputMegabytes / cpuSeconds);
-        report.addFigure("clientCpuSeconds", clientCpuTime.toMillis() / 1e3);
+        report.addFigure("clientCpuSeconds", clientCpuSeconds);
         report.addWithMinimum("settled", settled ? 1 : 0, 1);
         report.addFigure("settleSeconds", settleSeconds);
         report.addWithMaximum(
@@ -74,10 +75,6 @@ record SteadyScenario(BenchContext context) {
         report.addFigure("queryP50Ms", queries.getPercentileMillis(50));
         reportTailLatency("queryP99Ms", queries, MAX_OPEN_LOOP_QUERY_P99_MILLIS);
         report.addExpectingZero("failedQueryCount", queries.getFailureCount());
-    }
-
-    private static Duration getClientCpuTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 
     /// At saturation, latency follows from the number of clients, so only open-loop runs have a target.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,9 +18,10 @@ import java.util.stream.Collectors;
 final class ClusterInitializer {
     static final String HOST = "127.0.0.1";
     static final int PORTS_PER_PROCESS = 10;
+    static final int INTERNAL_PORT_OFFSET = 2;
 
     private static final int MYSQL_PORT_OFFSET = 1;
-    private static final int INTERNAL_PORT_OFFSET = 2;
+
     private static final int PORT_LIMIT = 1 << 16;
 
     private final Path directory;
@@ -29,8 +31,8 @@ final class ClusterInitializer {
 
     ClusterInitializer(Path directory, int basePort, ClusterOptions options) {
         checkArgument(
-                options.nodeCount > 0 && options.coordinatorCount > 0,
-                "--nodes=%s and --coordinators=%s must be positive",
+                options.nodeCount >= 0 && options.coordinatorCount > 0,
+                "--nodes=%s is negative or --coordinators=%s is not positive",
                 options.nodeCount,
                 options.coordinatorCount);
         checkArgument(
@@ -58,7 +60,8 @@ final class ClusterInitializer {
             ProcessFiles files = ProcessFiles.of(directory, process.name());
             MoreFiles.createParentDirectories(files.configFile());
             MoreFiles.createParentDirectories(files.logFile());
-            ClusterFile.writePrivateFile(files.configFile(), formatSettings(process, sharedSettings));
+            ClusterFile.writePrivateFile(
+                    files.configFile(), formatSettings(process, addRoleSettings(process, sharedSettings)));
             ClusterFile.writePrivateFile(files.jvmOptionsFile(), JvmOptions.formatArgumentFile(process, options));
         }
         // This file marks the directory as initialized, so it comes last.
@@ -67,17 +70,57 @@ final class ClusterInitializer {
 
     private void addProcesses(ProcessRole role, int processCount) {
         for (int number = 1; number <= processCount; number++) {
-            String name = role.getCommandName() + "-" + number;
-            int httpPort = basePort + PORTS_PER_PROCESS * processes.size();
-            Integer mysqlPort = role == ProcessRole.NODE ? httpPort + MYSQL_PORT_OFFSET : null;
-            processes.add(new ClusterFile.Entry(
-                    name,
-                    role,
-                    null,
-                    httpPort,
-                    mysqlPort,
-                    directory.resolve("data", name).toString()));
+            processes.add(createEntry(directory, role, number, basePort + PORTS_PER_PROCESS * processes.size()));
         }
+    }
+
+    /// Writes the files of one more node, with the settings of `lastNode` and the next ports.
+    static ClusterFile.Entry addNode(
+            Path directory, ClusterFile.Entry lastNode, int number, Map<String, String> extraSettings)
+            throws IOException {
+        ClusterFile.Entry node =
+                createEntry(directory, ProcessRole.NODE, number, lastNode.httpPort() + PORTS_PER_PROCESS);
+        checkPortsAreFree(node);
+        ProcessFiles template = ProcessFiles.of(directory, lastNode.name());
+        ProcessFiles files = ProcessFiles.of(directory, node.name());
+        Map<String, String> settings = new HashMap<>(template.readSettings());
+        settings.putAll(extraSettings);
+        ClusterFile.writePrivateFile(files.configFile(), formatSettings(node, settings));
+        ClusterFile.writePrivateFile(
+                files.jvmOptionsFile(),
+                Files.readString(template.jvmOptionsFile()).replace(lastNode.name(), node.name()));
+        return node;
+    }
+
+    private static ClusterFile.Entry createEntry(Path directory, ProcessRole role, int number, int httpPort) {
+        String name = role.getCommandName() + "-" + number;
+        Integer mysqlPort = role == ProcessRole.NODE ? httpPort + MYSQL_PORT_OFFSET : null;
+        return new ClusterFile.Entry(
+                name,
+                role,
+                null,
+                httpPort,
+                mysqlPort,
+                directory.resolve("data", name).toString());
+    }
+
+    private Map<String, String> addRoleSettings(ClusterFile.Entry process, Map<String, String> sharedSettings) {
+        Map<String, String> settings = new HashMap<>(sharedSettings);
+        if (process.role() == ProcessRole.COORDINATOR) {
+            settings.putAll(options.coordinatorSettings);
+            return settings;
+        }
+        if (options.importDirectory != null) {
+            settings.put(
+                    "import-directory", options.importDirectory.toAbsolutePath().toString());
+        }
+        if (options.rackCount > 0) {
+            settings.put(
+                    "rack",
+                    "rack-" + (1 + (processes.indexOf(process) - options.coordinatorCount) % options.rackCount));
+        }
+        settings.putAll(options.nodeSettings);
+        return settings;
     }
 
     /// Fails before the ports are stored, so that the same directory can be used with another base port.
@@ -91,23 +134,16 @@ final class ClusterInitializer {
         }
     }
 
-    private String formatSettings(ClusterFile.Entry process, Map<String, String> sharedSettings) throws IOException {
+    private static String formatSettings(ClusterFile.Entry process, Map<String, String> baseSettings)
+            throws IOException {
         var settings = new Properties();
-        sharedSettings.forEach(settings::setProperty);
+        baseSettings.forEach(settings::setProperty);
         settings.setProperty("name", process.name());
         settings.setProperty("data-directory", process.dataDirectory());
         settings.setProperty("http-port", String.valueOf(process.httpPort()));
         settings.setProperty("internal-port", String.valueOf(process.httpPort() + INTERNAL_PORT_OFFSET));
         if (process.role() == ProcessRole.NODE) {
             settings.setProperty("mysql-port", String.valueOf(process.mysqlPort()));
-            if (options.importDirectory != null) {
-                settings.setProperty(
-                        "import-directory",
-                        options.importDirectory.toAbsolutePath().toString());
-            }
-            options.nodeSettings.forEach(settings::setProperty);
-        } else {
-            options.coordinatorSettings.forEach(settings::setProperty);
         }
         var text = new StringWriter();
         settings.store(

@@ -19,6 +19,9 @@ public final class ClusterOptions {
             description = "Number of coordinators. Default: ${DEFAULT-VALUE}.")
     public int coordinatorCount = 3;
 
+    @Option(names = "--racks", paramLabel = "COUNT", description = "Number of racks. By default, each node is its own.")
+    public int rackCount;
+
     @Option(
             names = "--import-dir",
             paramLabel = "PATH",

@@ -35,7 +35,11 @@ final class JvmOptions {
                 "-XX:G1HeapRegionSize="
                         + Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES)
                         + "m",
-                "-XX:ParallelGCThreads=" + Math.max(2, Runtime.getRuntime().availableProcessors() / options.nodeCount),
+                "-XX:ParallelGCThreads="
+                        + Math.max(
+                                2,
+                                Runtime.getRuntime().availableProcessors()
+                                        / Math.max(options.nodeCount, options.coordinatorCount)),
                 "-XX:+ExitOnOutOfMemoryError",
                 // The JVM's statistics file is memory-mapped, so its writeback on a busy disk would extend GC pauses.
                 "-XX:+PerfDisableSharedMem",

@@ -1,6 +1,7 @@
 package io.cinder.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /// The processes of a cluster directory. It keeps `cluster.json` current as they start.
 public final class LocalCluster {
@@ -24,27 +27,17 @@ public final class LocalCluster {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     private final Path directory;
-    private final ClientConfig clientConfig;
-    private final List<LocalProcess> processes;
+    private final String user;
+    private final String password;
+    private final ProcessLifetime lifetime;
+    private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
 
     private LocalCluster(Path directory, ClusterFile file, ProcessLifetime lifetime) {
         this.directory = directory;
-        clientConfig = ClientConfig.of(
-                file.processes().stream()
-                        .filter(entry -> entry.role() == ProcessRole.NODE)
-                        .map(LocalProcess::createUrl)
-                        .toList(),
-                file.user(),
-                file.password());
-        String authorization = clientConfig.formatAuthorization();
-        processes = file.processes().stream()
-                .map(entry -> new LocalProcess(
-                        entry,
-                        ProcessFiles.of(directory, entry.name()),
-                        lifetime,
-                        authorization,
-                        this::writeClusterFile))
-                .toList();
+        this.lifetime = lifetime;
+        user = file.user();
+        password = file.password();
+        file.processes().forEach(this::addProcess);
     }
 
     public static boolean existsIn(Path directory) {
@@ -72,7 +65,32 @@ public final class LocalCluster {
 
     /// Returns the URLs of all nodes and the credentials of user root.
     public ClientConfig getClientConfig() {
-        return clientConfig;
+        return ClientConfig.of(getNodes().stream().map(LocalProcess::getHttpUrl).toList(), user, password);
+    }
+
+    public String readClusterSecret() throws IOException {
+        return requireNonNull(ProcessFiles.of(directory, processes.getFirst().getName())
+                .readSettings()
+                .get("cluster-secret"));
+    }
+
+    public long getPeakResidentBytes() {
+        return processes.stream()
+                .mapToLong(process -> ProcessStatistics.getPeakResidentBytes(process.getPid()))
+                .sum();
+    }
+
+    /// Configures one more node like the last one, and does not launch it.
+    public LocalProcess addNode(Map<String, String> extraSettings) {
+        checkArgument(!getNodes().isEmpty(), "The cluster in %s has no node whose settings to copy", directory);
+        try {
+            addProcess(ClusterInitializer.addNode(
+                    directory, getNodes().getLast().getEntry(), getNodes().size() + 1, extraSettings));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        writeClusterFile();
+        return processes.getLast();
     }
 
     public List<LocalProcess> getProcesses() {
@@ -133,11 +151,11 @@ public final class LocalCluster {
         start();
     }
 
-    /// Returns the body of `GET /api/cluster` from the first node that answers, or a missing node if none does.
+    /// Returns the body of `GET /api/cluster` from the first process that answers, or a missing node if none does.
     public JsonNode fetchStatus() {
-        return getNodes().stream()
-                .filter(node -> node.isRunning() && !node.isPaused())
-                .map(node -> node.getHttpClient().sendRequest(RawRequest.ofGet("/api/cluster"), STATUS_TIMEOUT))
+        return processes.reversed().stream()
+                .filter(process -> process.isRunning() && !process.isPaused())
+                .map(process -> process.getHttpClient().sendRequest(RawRequest.ofGet("/api/cluster"), STATUS_TIMEOUT))
                 .filter(RawResponse::hasSucceeded)
                 .map(RawResponse::parseJson)
                 .findFirst()
@@ -165,6 +183,13 @@ public final class LocalCluster {
         });
     }
 
+    private void addProcess(ClusterFile.Entry entry) {
+        String authorization = ClientConfig.of(List.of(LocalProcess.createUrl(entry)), user, password)
+                .formatAuthorization();
+        processes.add(new LocalProcess(
+                entry, ProcessFiles.of(directory, entry.name()), lifetime, authorization, this::writeClusterFile));
+    }
+
     private List<LocalProcess> selectProcesses(ProcessRole role) {
         return processes.stream().filter(process -> process.getRole() == role).toList();
     }
@@ -172,8 +197,8 @@ public final class LocalCluster {
     private synchronized void writeClusterFile() {
         try {
             new ClusterFile(
-                            clientConfig.user(),
-                            clientConfig.password(),
+                            user,
+                            password,
                             processes.stream().map(LocalProcess::getEntry).toList())
                     .writeTo(directory);
         } catch (IOException failure) {

@@ -8,6 +8,7 @@ import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.transport.Address;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -67,6 +68,10 @@ public final class LocalProcess {
 
     public URI getHttpUrl() {
         return createUrl(entry);
+    }
+
+    public Address getInternalAddress() {
+        return new Address(ClusterInitializer.HOST, entry.httpPort() + ClusterInitializer.INTERNAL_PORT_OFFSET);
     }
 
     public int getMysqlPort() {

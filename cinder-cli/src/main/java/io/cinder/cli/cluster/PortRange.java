@@ -1,5 +1,6 @@
 package io.cinder.cli.cluster;
 
+import io.cinder.protocol.transport.Address;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
 ///
 /// A process's ports are unbound while it restarts. So the reservation is a socket on the last port of each process's
 /// block, which the process does not use.
-final class PortRange implements Closeable {
+public final class PortRange implements Closeable {
     /// The range ends below the ports that Linux and macOS assign to outgoing connections.
     private static final int MIN_PORT = 20_000;
 
@@ -40,6 +41,18 @@ final class PortRange implements Closeable {
             range.close();
         }
         throw new IOException("Found no %d consecutive free ports in %d..%d".formatted(portCount, MIN_PORT, MAX_PORT));
+    }
+
+    public static PortRange reserveAddresses(int addressCount) throws IOException {
+        return reservePorts(Math.ceilDiv(addressCount, BLOCK_SIZE - 1) * BLOCK_SIZE);
+    }
+
+    /// Returns the addresses on which the owner of the range can listen.
+    public List<Address> getAddresses() {
+        return IntStream.range(basePort, basePort + reservations.size() * BLOCK_SIZE)
+                .filter(port -> !isBlockEnd(port))
+                .mapToObj(port -> new Address(ClusterInitializer.HOST, port))
+                .toList();
     }
 
     static boolean isPortFree(int port) {

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Reads `/proc/PID/status`. It is empty for a process that has exited, and on systems other than Linux.
+/// Figures of local processes. Those from `/proc/PID/status` are zero on systems other than Linux.
 public final class ProcessStatistics {
     private static final Pattern PEAK_RESIDENT_SIZE = Pattern.compile("VmHWM:\\s*(\\d+) kB");
 
@@ -15,6 +15,14 @@ public final class ProcessStatistics {
     public static long getPeakResidentBytes(long pid) {
         Matcher matcher = PEAK_RESIDENT_SIZE.matcher(readStatus(pid));
         return matcher.find() ? Long.parseLong(matcher.group(1)) << 10 : 0;
+    }
+
+    public static double getCpuSeconds(long pid) {
+        return ProcessHandle.of(pid)
+                        .flatMap(handle -> handle.info().totalCpuDuration())
+                        .orElseThrow()
+                        .toMillis()
+                / 1e3;
     }
 
     static boolean isStopped(long pid) {

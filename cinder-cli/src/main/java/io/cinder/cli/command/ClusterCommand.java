@@ -1,5 +1,7 @@
 package io.cinder.cli.command;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.cli.cluster.ClusterOptions;
 import io.cinder.cli.cluster.LocalCluster;
@@ -14,16 +16,23 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/// `cinder cluster start`, `status` and `stop`.
+/// `cinder cluster start`, `add-node`, `status` and `stop`.
 @Command(
         name = "cluster",
         description = "Manage a local cluster with one process per member.",
-        subcommands = {ClusterCommand.Start.class, ClusterCommand.Status.class, ClusterCommand.Stop.class})
+        subcommands = {
+            ClusterCommand.Start.class,
+            ClusterCommand.AddNode.class,
+            ClusterCommand.Status.class,
+            ClusterCommand.Stop.class
+        })
 public final class ClusterCommand {
     @SuppressWarnings("NullAway.Init") // picocli assigns the required option.
     abstract static class Subcommand extends BaseCommand {
@@ -35,19 +44,8 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(
-            name = "start",
-            description =
-                    "Create a cluster, or start the stopped processes of an existing one with their earlier settings. Returns when it accepts loads.")
-    static final class Start extends Subcommand {
-        @Option(
-                names = "--base-port",
-                paramLabel = "PORT",
-                description = "First port; each process gets 10. Default: ${DEFAULT-VALUE}.")
-        int basePort = 8030;
-
-        @Mixin
-        ClusterOptions options = new ClusterOptions();
+    abstract static class StartingSubcommand extends Subcommand {
+        abstract void configureCluster() throws IOException;
 
         @Override
         public Integer call() throws IOException {
@@ -56,11 +54,7 @@ public final class ClusterCommand {
             // Concurrent commands would otherwise launch a process twice, and store the PID of the one that fails.
             try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                     var _ = lockFile.lock()) {
-                if (LocalCluster.existsIn(directory)) {
-                    getOutput().println("Using the existing settings in " + directory.resolve("conf"));
-                } else {
-                    LocalCluster.initializeDirectory(directory, basePort, options);
-                }
+                configureCluster();
                 cluster = openCluster();
                 cluster.launchAll();
             }
@@ -71,6 +65,45 @@ public final class ClusterCommand {
                             "%nThe cluster accepts loads. The password of user root is in %s%n",
                             directory.resolve("cluster.json"));
             return 0;
+        }
+    }
+
+    @Command(
+            name = "start",
+            description =
+                    "Create a cluster, or start the stopped processes of an existing one with their earlier settings. Returns when it accepts loads.")
+    static final class Start extends StartingSubcommand {
+        @Option(
+                names = "--base-port",
+                paramLabel = "PORT",
+                description = "First port; each process gets 10. Default: ${DEFAULT-VALUE}.")
+        int basePort = 8030;
+
+        @Mixin
+        ClusterOptions options = new ClusterOptions();
+
+        @Override
+        void configureCluster() throws IOException {
+            if (LocalCluster.existsIn(directory)) {
+                getOutput().println("Using the existing settings in " + directory.resolve("conf"));
+            } else {
+                checkArgument(options.nodeCount > 0, "--nodes=%s is not positive", options.nodeCount);
+                LocalCluster.initializeDirectory(directory, basePort, options);
+            }
+        }
+    }
+
+    @Command(
+            name = "add-node",
+            description =
+                    "Add a node with the settings of the last one, and start all stopped processes. Replicas then move to it.")
+    static final class AddNode extends StartingSubcommand {
+        @Option(names = "--node-setting", paramLabel = "KEY=VALUE", description = "Other setting, such as rack=rack-2.")
+        Map<String, String> settings = new LinkedHashMap<>();
+
+        @Override
+        void configureCluster() throws IOException {
+            openCluster().addNode(settings);
         }
     }
 

@@ -19,11 +19,17 @@ public final class HistoryFile implements Closeable {
         writer = Files.newBufferedWriter(path);
     }
 
-    public static List<HistoryEvent> readEvents(Path path) throws IOException {
+    public static List<HistoryEvent> readEvents(Path path) {
         try (Stream<String> lines = Files.lines(path)) {
             return lines.map(line -> JsonText.parseValue(line, HistoryEvent.class))
                     .toList();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
+    }
+
+    public long getOriginNanos() {
+        return originNanos;
     }
 
     /// Converts two `System.nanoTime` values.

@@ -1,15 +1,18 @@
 package io.cinder.cli.verify;
 
 import com.google.common.base.CaseFormat;
+import com.google.common.collect.ImmutableList;
 
 /// A fault of [FaultInjector].
-enum FaultKind {
+public enum FaultKind {
     KILL,
     PAUSE,
     OLD_DISK,
     EMPTY_DISK,
     KILL_ALL,
     LOSE_MINORITY;
+
+    public static final ImmutableList<FaultKind> LEAVING_MAJORITY = ImmutableList.of(KILL, PAUSE, OLD_DISK, EMPTY_DISK);
 
     @Override
     public String toString() {

@@ -28,7 +28,7 @@ record PushWorkload(VerifyContext context) implements Workload {
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        for (LocalProcess node : context.getCluster().getNodes()) {
+        for (LocalProcess node : context.getClientNodes()) {
             random.splits(CLIENTS_PER_NODE)
                     .forEach(clientRandom -> clients.startTask(() -> runClient(node, clientRandom)));
         }

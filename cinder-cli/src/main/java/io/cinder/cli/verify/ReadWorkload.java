@@ -32,7 +32,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        for (LocalProcess node : context.getCluster().getNodes()) {
+        for (LocalProcess node : context.getClientNodes()) {
             startReader(
                     clients,
                     random.split(),
@@ -52,7 +52,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
 
     /// Reads all batches from every node and replica number. Each read must succeed.
     void readFinalState() {
-        for (LocalProcess node : context.getCluster().getNodes()) {
+        for (LocalProcess node : context.getClientNodes()) {
             // Connections from before the node's last restart would fail.
             node.getHttpClient().close();
             for (int replicaNumber = 0; replicaNumber < REPLICA_COUNT; replicaNumber++) {

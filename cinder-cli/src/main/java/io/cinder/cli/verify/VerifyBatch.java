@@ -13,11 +13,14 @@ import java.util.stream.LongStream;
 record VerifyBatch(long id, List<String> csvRows, Digest digest) {
     static final String DATABASE = "verify";
     static final String TABLE = "batch_rows";
-    static final String CREATE_TABLE = """
+
+    private static final int MIN_BUCKET_COUNT = 8;
+    private static final int MAX_BUCKET_COUNT = 32;
+    private static final String CREATE_TABLE = """
             CREATE TABLE IF NOT EXISTS batch_rows (
               batch_id BIGINT NOT NULL, load_date DATE NOT NULL, random_value BIGINT NOT NULL, filler VARCHAR(64))
             DUPLICATE KEY (batch_id) PARTITION BY date_trunc('day', load_date)
-            DISTRIBUTED BY HASH (random_value) BUCKETS 8
+            DISTRIBUTED BY HASH (random_value) BUCKETS
             """;
 
     private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 1);
@@ -43,6 +46,10 @@ record VerifyBatch(long id, List<String> csvRows, Digest digest) {
                 .toList();
         return new VerifyBatch(
                 id, rows, new Digest(rowCount, LongStream.of(values).sum()));
+    }
+
+    static String formatCreateTable(int nodeCount) {
+        return CREATE_TABLE + Math.clamp(nodeCount, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
     }
 
     static String formatDigestQuery(long minBatchId) {

@@ -3,6 +3,7 @@ package io.cinder.cli.verify;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.TemporaryCluster;
 import io.cinder.cli.history.Findings;
 import io.cinder.cli.history.HistoryChecker;
@@ -10,12 +11,8 @@ import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryFile;
 import io.cinder.cli.history.Promise;
 import io.cinder.cli.support.BaseCommand;
-import io.cinder.cli.support.TaskGroup;
 import io.cinder.cli.support.TextTable;
-import io.cinder.client.CinderClient;
-import io.cinder.core.error.CinderException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -84,51 +80,17 @@ public final class VerifyCommand extends BaseCommand {
         try (var temporary = TemporaryCluster.start(clusterOptions)) {
             Path path = Objects.requireNonNullElse(
                     historyPath, temporary.getCluster().getDirectory().resolve("history.jsonl"));
-            try (var history = new HistoryFile(path)) {
-                recordHistory(new VerifyContext(temporary.getCluster(), history));
-            }
-            temporary.getCluster().killAll();
-            if (checkHistory(path)) {
-                return 0;
-            }
-            getOutput().printf("The history is in %s; logs and data are in %s%n", path, temporary.keepDirectory());
-            return 1;
+            return temporary.runKeepingFailure(() -> verifyCluster(temporary.getCluster(), path) ? 0 : 1, getOutput());
         }
     }
 
-    private void recordHistory(VerifyContext context) {
-        try (var client = new CinderClient(context.getCluster().getClientConfig())) {
-            client.executeQuery(null, "CREATE DATABASE IF NOT EXISTS " + VerifyBatch.DATABASE);
-            client.executeQuery(VerifyBatch.DATABASE, VerifyBatch.CREATE_TABLE);
-        }
-        long startNanos = System.nanoTime();
-        var readers = new ReadWorkload(context);
-        try {
-            runUnderFaults(context, List.of(new PushWorkload(context), readers));
-            readers.readFinalState();
-        } catch (CinderException | UncheckedIOException failure) {
-            context.recordEvent(
-                    startNanos, interval -> new HistoryEvent.Stall(interval, String.valueOf(failure.getMessage())));
-        }
+    private boolean verifyCluster(LocalCluster cluster, Path path) {
+        new Verifier(cluster, seed, getOutput()).recordHistory(path, faultKinds, duration);
+        cluster.killAll();
+        return checkHistory(path);
     }
 
-    private void runUnderFaults(VerifyContext context, List<Workload> workloads) {
-        var random = new SplittableRandom(seed);
-        var faults = new FaultInjector(
-                context,
-                random.split(),
-                description -> getOutput().printf("After %d batches: %s%n", context.getLastBatchId(), description));
-        try (var clients = new TaskGroup()) {
-            try {
-                workloads.forEach(workload -> workload.startClients(clients, random.split()));
-                faults.injectFaults(faultKinds, duration);
-            } finally {
-                context.stopClients();
-            }
-        }
-    }
-
-    private boolean checkHistory(Path path) throws IOException {
+    private boolean checkHistory(Path path) {
         List<HistoryEvent> events = HistoryFile.readEvents(path);
         Findings findings = HistoryChecker.checkHistory(events);
         getOutput()

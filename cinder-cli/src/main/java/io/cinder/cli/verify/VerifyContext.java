@@ -1,14 +1,18 @@
 package io.cinder.cli.verify;
 
 import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryFile;
 import io.cinder.cli.history.Interval;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /// The cluster under test and the history that its clients and faults write. Thread-safe.
 final class VerifyContext {
+    private static final int MAX_CLIENT_NODE_COUNT = 4;
+
     private final LocalCluster cluster;
     private final HistoryFile history;
     private final AtomicLong lastBatchId = new AtomicLong();
@@ -23,6 +27,11 @@ final class VerifyContext {
 
     LocalCluster getCluster() {
         return cluster;
+    }
+
+    /// Returns the nodes that have clients of their own: only a few, so that a large cluster gets the same load.
+    List<LocalProcess> getClientNodes() {
+        return cluster.getNodes().stream().limit(MAX_CLIENT_NODE_COUNT).toList();
     }
 
     long allocateBatchId() {

@@ -40,6 +40,10 @@ public final class SalesDatabase implements AutoCloseable {
         return name;
     }
 
+    public CinderClient getClient() {
+        return client;
+    }
+
     public int getNodeCount() {
         return nodes.size();
     }
@@ -71,7 +75,7 @@ public final class SalesDatabase implements AutoCloseable {
         client.close();
     }
 
-    synchronized void recordWrongAnswer(String description) {
+    public synchronized void recordWrongAnswer(String description) {
         if (wrongAnswerCount++ < MAX_KEPT_WRONG_ANSWERS) {
             wrongAnswers.add(description);
         }

@@ -40,6 +40,7 @@ public final class SalesGenerator {
 
     private final BodyFormat format;
     private final int batchBytes;
+    private final double sizeSpread;
     private final long[] firstReceiptIds;
     private final long firstBatchSeed;
 
@@ -51,6 +52,12 @@ public final class SalesGenerator {
 
     /// @param batchBytes a batch ends with the first row that reaches this size
     public SalesGenerator(long seed, BodyFormat format, int batchBytes) {
+        this(seed, format, batchBytes, 1);
+    }
+
+    /// @param sizeSpread sizes are log-uniform from `batchBytes / sizeSpread` to `batchBytes`
+    SalesGenerator(long seed, BodyFormat format, int batchBytes, double sizeSpread) {
+        this.sizeSpread = sizeSpread;
         this.format = format;
         this.batchBytes = batchBytes;
         var random = new SplittableRandom(seed);
@@ -80,7 +87,7 @@ public final class SalesGenerator {
     private void writeBatch(long batchIndex, ByteBuffer body, BatchTotals totals) {
         var random = new SplittableRandom(firstBatchSeed + batchIndex).split();
         var writer = new SalesRowWriter(body, format);
-        int endPosition = body.position() + batchBytes;
+        int endPosition = body.position() + (int) Math.ceil(batchBytes / Math.pow(sizeSpread, random.nextDouble()));
         long receiptId = firstReceiptIds[(int) (batchIndex % SOURCE_COUNT)]
                 + batchIndex / SOURCE_COUNT * Math.ceilDiv(batchBytes, format.getMeanReceiptBytes());
         while (writer.getPosition() < endPosition) {

@@ -25,13 +25,18 @@ public final class SalesTable {
     private final Map<DashboardQuery, AnswerChecker> checkers =
             Maps.toMap(EnumSet.allOf(DashboardQuery.class), AnswerChecker::new);
 
-    public record Shape(int bucketCount, BodyFormat format, int batchBytes) {}
+    /// @param sizeSpread the ratio of the largest batch size, `batchBytes`, to the smallest
+    public record Shape(int bucketCount, BodyFormat format, int batchBytes, double sizeSpread) {
+        public Shape(int bucketCount, BodyFormat format, int batchBytes) {
+            this(bucketCount, format, batchBytes, 1);
+        }
+    }
 
     SalesTable(SalesDatabase database, String name, Shape shape, long seed) {
         this.database = database;
         this.name = name;
         this.shape = shape;
-        generator = new SalesGenerator(seed, shape.format(), shape.batchBytes());
+        generator = new SalesGenerator(seed, shape.format(), shape.batchBytes(), shape.sizeSpread());
     }
 
     public SalesGenerator getGenerator() {

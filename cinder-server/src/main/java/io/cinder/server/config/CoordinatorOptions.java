@@ -1,5 +1,9 @@
 package io.cinder.server.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cinder.coordinator.CoordinatorConfig;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /// The settings of `cinder coordinator`.
@@ -9,6 +13,45 @@ public final class CoordinatorOptions extends ServerOptions {
 
     @Option(names = "--internal-port", paramLabel = "PORT", description = "Port for other Cinder processes.")
     int internalPort = 9010;
+
+    @Option(
+            names = "--replacement-delay-seconds",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a node is dead before its replicas are rebuilt elsewhere. Default: ${DEFAULT-VALUE}.")
+    long replacementDelaySeconds =
+            CoordinatorConfig.DEFAULT.replacementGracePeriod().toSeconds();
+
+    @Option(
+            names = "--removal-delay-seconds",
+            paramLabel = "SECONDS",
+            description = "How long moved and dropped replicas stay for running queries. Default: ${DEFAULT-VALUE}.")
+    long removalDelaySeconds = CoordinatorConfig.DEFAULT.tabletRemovalDelay().toSeconds();
+
+    @Option(
+            names = "--max-incoming-replicas",
+            paramLabel = "COUNT",
+            description =
+                    "Replicas moving to one node at once. Decommissioning uses half, and balancing a quarter. Default: ${DEFAULT-VALUE}.")
+    int maxIncomingReplicas = CoordinatorConfig.DEFAULT.maxIncomingReplicasPerNode();
+
+    public CoordinatorConfig createCoordinatorConfig() {
+        checkArgument(
+                replacementDelaySeconds >= 0 && removalDelaySeconds >= 0,
+                "replacement-delay-seconds=%s or removal-delay-seconds=%s is negative",
+                replacementDelaySeconds,
+                removalDelaySeconds);
+        checkArgument(maxIncomingReplicas > 0, "max-incoming-replicas=%s is not positive", maxIncomingReplicas);
+        CoordinatorConfig defaults = CoordinatorConfig.DEFAULT;
+        return new CoordinatorConfig(
+                defaults.taskInterval(),
+                defaults.nodeTimeout(),
+                Duration.ofSeconds(replacementDelaySeconds),
+                maxIncomingReplicas,
+                Duration.ofSeconds(removalDelaySeconds),
+                defaults.historyRetention(),
+                defaults.publishFeedCapacity());
+    }
 
     @Override
     public int getHttpPort() {

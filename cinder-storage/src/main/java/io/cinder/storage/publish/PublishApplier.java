@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /// Applies publish events and assignments to the node's stores, on the event loop. Every step is idempotent.
-final class PublishApplier {
+final class PublishApplier implements PublishSubscriber.Applier {
     private final NodeId nodeId;
     private final ReplicaStore replicas;
     private final PendingStore pending;
@@ -24,7 +24,8 @@ final class PublishApplier {
         this.pending = storage.pending();
     }
 
-    void applyEvent(PublishEvent event) {
+    @Override
+    public void applyEvent(PublishEvent event) {
         switch (event) {
             case PublishEvent.TransactionCommitted commit ->
                 commit.bindings().forEach(binding -> pending.bindVersion(commit.transactionId(), binding));
@@ -38,7 +39,8 @@ final class PublishApplier {
     }
 
     /// Replaces the set of replicas, and binds the pending parts of the retained commits.
-    void applyAssignments(ReadNodeAssignments.Response response) {
+    @Override
+    public void applyAssignments(ReadNodeAssignments.Response response) {
         Set<TabletId> assignedTabletIds =
                 response.assignments().stream().map(ReplicaAssignment::tabletId).collect(Collectors.toSet());
         replicas.removeReplicas(replicas.getReplicas().stream()

@@ -6,6 +6,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.transport.Address;
 import io.cinder.storage.replica.LocalStorage;
@@ -36,7 +37,7 @@ public final class PublishSubscriber {
 
     private final NodeContext context;
     private final Scheduler scheduler;
-    private final PublishApplier applier;
+    private final Applier applier;
     private final CompletableFuture<Void> firstSynchronization = new CompletableFuture<>();
     /// The coordinators with an unanswered poll in the current round.
     private final Set<Address> polledCoordinators = new HashSet<>();
@@ -56,10 +57,21 @@ public final class PublishSubscriber {
         STOPPED
     }
 
+    /// Receives the node's assignments, and then its events in log order.
+    public interface Applier {
+        void applyAssignments(ReadNodeAssignments.Response assignments);
+
+        void applyEvent(PublishEvent event);
+    }
+
     public PublishSubscriber(NodeContext context, LocalStorage storage) {
+        this(context, new PublishApplier(context.incarnation().nodeId(), storage));
+    }
+
+    public PublishSubscriber(NodeContext context, Applier applier) {
         this.context = context;
-        this.scheduler = storage.getScheduler();
-        this.applier = new PublishApplier(context.incarnation().nodeId(), storage);
+        this.scheduler = context.environment().scheduler();
+        this.applier = applier;
     }
 
     /// Completes once the node's assignments are applied. It retries until a leader answers.

@@ -1,0 +1,59 @@
+package io.cinder.cli.bench;
+
+import io.cinder.cli.history.HistoryChecker;
+import io.cinder.cli.history.HistoryEvent;
+import io.cinder.cli.history.HistoryFile;
+import io.cinder.cli.verify.FaultKind;
+import io.cinder.cli.verify.Verifier;
+import io.cinder.cli.workload.ColdTable;
+import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.Traffic;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/// Sales pushes and dashboard queries on a cluster with many replicas, while the [Verifier] runs its own clients and
+/// injects its faults.
+record DayScenario(BenchContext context) {
+    private static final int MAX_PUSH_P99_MILLIS = 1_000;
+    private static final int MAX_FAULT_PUSH_P99_MILLIS = 3_000;
+
+    /// A fault's window includes the restart and the repairs that follow it.
+    private static final Duration RECOVERY_WINDOW = Duration.ofSeconds(10);
+
+    void run() {
+        new ColdTable(context.database(), context.options().coldReplicaCount).createAndFill();
+        var verifier = new Verifier(context.requireLocalCluster(), context.options().seed, context.progressOutput());
+        Path historyPath = context.requireLocalCluster().getDirectory().resolve("history.jsonl");
+        Traffic traffic = context.startTraffic();
+        long originNanos;
+        try (traffic) {
+            originNanos = verifier.recordHistory(
+                    historyPath, FaultKind.LEAVING_MAJORITY, context.options().getDuration());
+        }
+        List<HistoryEvent> events = HistoryFile.readEvents(historyPath);
+        HistoryChecker.checkHistory(events).getExamples().forEach(context.database()::recordWrongAnswer);
+        RequestSamples pushes = traffic.getPushes();
+        double[] windowP99Millis = events.stream()
+                .filter(HistoryEvent.Fault.class::isInstance)
+                .map(HistoryEvent::interval)
+                .map(fault -> pushes.selectOverlapping(
+                        originNanos + fault.startNanos(), originNanos + fault.endNanos() + RECOVERY_WINDOW.toNanos()))
+                .mapToDouble(window -> window.getPercentileMillis(99))
+                .toArray();
+
+        BenchReport report = context.report();
+        report.addCount("faultCount", windowP99Millis.length);
+        report.addFigure("loadsPerSecond", pushes.getRatePerSecond());
+        report.addFigure("mbPerSecond", pushes.getMegabytes() / pushes.getElapsedSeconds());
+        report.addFigure("pushP50Ms", pushes.getPercentileMillis(50));
+        report.addWithMaximum("pushP99Ms", pushes.getPercentileMillis(99), MAX_PUSH_P99_MILLIS);
+        report.addWithMaximum(
+                "worstFaultPushP99Ms",
+                Arrays.stream(windowP99Millis).max().orElse(Double.NaN),
+                MAX_FAULT_PUSH_P99_MILLIS);
+        report.addFigure("queryP99Ms", traffic.getQueries().getPercentileMillis(99));
+        context.reportPeakMemory();
+    }
+}

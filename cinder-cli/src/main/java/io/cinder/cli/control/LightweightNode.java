@@ -1,0 +1,152 @@
+package io.cinder.cli.control;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.RegisterNode;
+import io.cinder.protocol.metadata.CachingMetadataClient;
+import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadNodeAssignments;
+import io.cinder.protocol.rpc.TransportRpc;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.Transport;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.storage.StorageConfig;
+import io.cinder.storage.publish.PublishSubscriber;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// A node without storage. It uses a real node's transport, coordinator client and publish subscriber, and reports
+/// each published version as durable at once. Confined to its event loop, which it shares with other such nodes.
+final class LightweightNode implements PublishSubscriber.Applier {
+    static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration HEARTBEAT_INTERVAL = StorageConfig.DEFAULT.heartbeatInterval();
+    private static final Heartbeat.GapReport NO_GAPS = new Heartbeat.GapReport(0, List.of(), List.of());
+    private static final long CAPACITY_BYTES = 1L << 40;
+
+    private final NodeContext context;
+    private final Map<TableId, Long> snapshotIndexes = new HashMap<>();
+    private long requestCount;
+    private int assignmentReadCount;
+
+    private LightweightNode(NodeContext context) {
+        this.context = context;
+    }
+
+    static CompletableFuture<LightweightNode> start(
+            Environment environment, Transport transport, List<Address> coordinatorAddresses, String name) {
+        var rpc = new TransportRpc(environment.scheduler(), transport, environment.random());
+        var coordinator = new RetryingCoordinatorClient(environment, rpc, coordinatorAddresses);
+        var metadata = new CachingMetadataClient(environment.scheduler(), coordinator);
+        return coordinator
+                .call(new RegisterNode(UUID.randomUUID(), null, name, rpc.getLocalAddress(), 0, name), TIMEOUT)
+                .thenApply(response -> new NodeContext(
+                        environment,
+                        response.incarnation(),
+                        rpc,
+                        coordinator,
+                        metadata,
+                        response.cluster().epoch()))
+                .thenCompose(context -> new LightweightNode(context).subscribeToPublishes());
+    }
+
+    Scheduler getScheduler() {
+        return context.environment().scheduler();
+    }
+
+    int getAssignmentReadCount() {
+        return assignmentReadCount;
+    }
+
+    <R> CompletableFuture<R> callLeader(LeaderRequest<R> request) {
+        return context.coordinator().call(request, TIMEOUT);
+    }
+
+    CompletableFuture<BeginTransaction.Response> beginLoad(TableId tableId, @Nullable Label label) {
+        return callLeader(new BeginTransaction(
+                context.incarnation(), ++requestCount, tableId, label, UserAccount.ROOT_NAME, TIMEOUT));
+    }
+
+    /// Begins and commits a load with a new label.
+    CompletableFuture<TransactionId> commitLoad(LoadTarget target, Label label) {
+        return beginLoad(target.tableId(), label).thenCompose(begin -> {
+            if (!(begin instanceof BeginTransaction.Started started)) {
+                throw new IllegalStateException("New label=%s got %s".formatted(label, begin));
+            }
+            return callLeader(target.createCommit(started.transactionId(), label))
+                    .thenApply(response -> {
+                        checkState(
+                                response instanceof CommitTransaction.Committed,
+                                "The commit of label=%s got %s",
+                                label,
+                                response);
+                        return started.transactionId();
+                    });
+        });
+    }
+
+    /// Reads the changes since this node's previous snapshot of the table, as a node with a warm cache does.
+    CompletableFuture<Long> readSnapshot(LoadTarget target) {
+        long knownIndex = snapshotIndexes.getOrDefault(target.tableId(), target.logIndex());
+        var request = new ReadSnapshot(
+                target.catalogVersion(),
+                target.nodesVersion(),
+                List.of(new ReadSnapshot.KnownTable(target.tableId(), knownIndex)));
+        return callLeader(request)
+                .thenApply(response -> snapshotIndexes.merge(target.tableId(), response.logIndex(), Math::max));
+    }
+
+    @Override
+    public void applyAssignments(ReadNodeAssignments.Response assignments) {
+        assignmentReadCount++;
+    }
+
+    @Override
+    public void applyEvent(PublishEvent event) {
+        // There are no segments to bind.
+    }
+
+    private CompletableFuture<LightweightNode> subscribeToPublishes() {
+        var subscriber = new PublishSubscriber(context, this);
+        // Real nodes start at different times, so their heartbeats are not aligned.
+        getScheduler()
+                .schedule(
+                        Duration.ofNanos(context.environment().random().nextLong(HEARTBEAT_INTERVAL.toNanos())),
+                        () -> sendHeartbeats(subscriber));
+        return subscriber.start(context.clusterEpoch()).thenApply(_ -> this);
+    }
+
+    private void sendHeartbeats(PublishSubscriber subscriber) {
+        long logIndex = subscriber.getAppliedIndex();
+        var _ = context.coordinator()
+                .call(
+                        new Heartbeat(
+                                context.incarnation(),
+                                ++requestCount,
+                                logIndex,
+                                logIndex,
+                                0,
+                                CAPACITY_BYTES,
+                                CAPACITY_BYTES,
+                                NO_GAPS),
+                        HEARTBEAT_INTERVAL);
+        getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));
+    }
+}

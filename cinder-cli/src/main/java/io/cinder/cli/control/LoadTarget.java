@@ -1,0 +1,36 @@
+package io.cinder.cli.control;
+
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/// The partition of a table that receives the loads, and the versions of the metadata in which it was read.
+record LoadTarget(
+        TableId tableId,
+        List<TabletManifest> manifests,
+        List<CommitTransaction.Acknowledgement> acknowledgements,
+        long logIndex,
+        long catalogVersion,
+        long nodesVersion) {
+    static final int SCHEMA_VERSION = 1;
+
+    CommitTransaction createCommit(TransactionId transactionId, Label label) {
+        // Real fingerprints are hashes, which the label store cannot compress.
+        var random = new SplittableRandom(transactionId.value());
+        return new CommitTransaction(
+                transactionId,
+                tableId,
+                label,
+                SCHEMA_VERSION,
+                new Fingerprint(1, random.nextLong(), random.nextLong()),
+                new LoadCounters(manifests.size(), 0, 0, manifests.size()),
+                manifests,
+                acknowledgements);
+    }
+}

@@ -1,0 +1,62 @@
+package io.cinder.cli.verify;
+
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.history.HistoryEvent;
+import io.cinder.cli.history.HistoryFile;
+import io.cinder.cli.support.TaskGroup;
+import io.cinder.client.CinderClient;
+import io.cinder.core.error.CinderException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/// Runs the workloads and the faults on a new cluster, and records their history.
+public record Verifier(LocalCluster cluster, long seed, PrintWriter progressOutput) {
+    /// Returns the `System.nanoTime` from which the times in the history count.
+    public long recordHistory(Path path, List<FaultKind> faultKinds, Duration duration) {
+        try (var history = new HistoryFile(path);
+                var client = new CinderClient(cluster.getClientConfig())) {
+            client.executeStatement(null, "CREATE DATABASE " + VerifyBatch.DATABASE);
+            client.executeQuery(
+                    VerifyBatch.DATABASE,
+                    VerifyBatch.formatCreateTable(cluster.getNodes().size()));
+            runWorkloads(new VerifyContext(cluster, history), faultKinds, duration);
+            return history.getOriginNanos();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private void runWorkloads(VerifyContext context, List<FaultKind> faultKinds, Duration duration) {
+        long startNanos = System.nanoTime();
+        var readers = new ReadWorkload(context);
+        try {
+            runUnderFaults(context, List.of(new PushWorkload(context), readers), faultKinds, duration);
+            readers.readFinalState();
+        } catch (CinderException | UncheckedIOException failure) {
+            context.recordEvent(
+                    startNanos, interval -> new HistoryEvent.Stall(interval, String.valueOf(failure.getMessage())));
+        }
+    }
+
+    private void runUnderFaults(
+            VerifyContext context, List<Workload> workloads, List<FaultKind> faultKinds, Duration duration) {
+        var random = new SplittableRandom(seed);
+        var faults = new FaultInjector(
+                context,
+                random.split(),
+                description -> progressOutput.printf("After %d batches: %s%n", context.getLastBatchId(), description));
+        try (var clients = new TaskGroup()) {
+            try {
+                workloads.forEach(workload -> workload.startClients(clients, random.split()));
+                faults.injectFaults(faultKinds, duration);
+            } finally {
+                context.stopClients();
+            }
+        }
+    }
+}
