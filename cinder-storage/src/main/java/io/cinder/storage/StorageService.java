@@ -74,8 +74,11 @@ public final class StorageService {
 
         var fetcher = new PendingSegmentFetcher(storage, peers, config.repair());
         var source = new RepairSource(storage, context.incarnation(), epoch, config.repair(), mergers);
-        registerHandler(
-                Prepare.class, new PrepareHandler(storage, context.incarnation(), compactor, fetcher)::handlePrepare);
+        var prepares = new PrepareHandler(storage, context.incarnation(), compactor, fetcher);
+        registerHandler(Prepare.class, request -> {
+            subscriber.recordPrepare();
+            return prepares.handlePrepare(request);
+        });
         registerHandler(FetchPendingSegments.class, source::fetchPendingSegments);
         registerHandler(FetchVersions.class, source::fetchVersions);
         registerHandler(ReadSegmentRange.class, source::readSegmentRange);

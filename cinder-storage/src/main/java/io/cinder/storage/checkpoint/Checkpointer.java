@@ -9,6 +9,7 @@ import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.Rowset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -123,11 +124,12 @@ public final class Checkpointer {
     private Checkpoint captureCheckpoint() {
         List<Checkpoint.ReplicaEntry> replicas = new ArrayList<>();
         for (Replica replica : storage.replicas().getReplicas()) {
-            if (replica.getSegmentCount() > 0) {
+            List<Rowset> rowsets = replica.getRetainedRowsets();
+            if (!rowsets.isEmpty()) {
                 replicas.add(new Checkpoint.ReplicaEntry(
                         replica.getTabletId(),
                         replica.getTableId(),
-                        Lists.transform(replica.getRowsets(), Checkpoint.RowsetEntry::of)));
+                        Lists.transform(rowsets, Checkpoint.RowsetEntry::of)));
             }
         }
         return new Checkpoint(

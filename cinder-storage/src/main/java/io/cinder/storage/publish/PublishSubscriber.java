@@ -27,6 +27,9 @@ public final class PublishSubscriber {
     private static final Logger LOG = LoggerFactory.getLogger(PublishSubscriber.class);
     /// Batches events when nothing waits for them. A waiting read skips the delay.
     private static final Duration ROUND_DELAY = Duration.ofMillis(10);
+    /// So many prepares also end the delay, because a larger batch would add a burst of segments to a hot replica.
+    private static final int MAX_PREPARES_PER_ROUND = 16;
+
     private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
     /// A round asks every coordinator this often, so that one which answers promptly but lags is replaced.
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -49,6 +52,7 @@ public final class PublishSubscriber {
     private long lastProbeNanos;
     private long appliedIndex;
     private int dataEpoch;
+    private int roundPrepareCount;
 
     private enum Phase {
         SYNCHRONIZING,
@@ -93,6 +97,13 @@ public final class PublishSubscriber {
         return appliedIndex;
     }
 
+    /// Notes a prepare, whose publish is likely to follow.
+    public void recordPrepare() {
+        if (++roundPrepareCount >= MAX_PREPARES_PER_ROUND) {
+            pollImmediately();
+        }
+    }
+
     /// Starts the next round now, if none is running.
     public void pollImmediately() {
         if (phase == Phase.BETWEEN_ROUNDS) {
@@ -133,6 +144,7 @@ public final class PublishSubscriber {
 
     private void startRound() {
         enterPhase(Phase.POLLING);
+        roundPrepareCount = 0;
         scheduleHedge();
         long nowNanos = scheduler.getNanoTime();
         if (preferredCoordinator == null || nowNanos - lastProbeNanos >= PROBE_INTERVAL.toNanos()) {
@@ -176,7 +188,8 @@ public final class PublishSubscriber {
         response.events().forEach(applier::applyEvent);
         appliedIndex = response.throughIndex();
         preferredCoordinator = source;
-        timer = scheduler.schedule(ROUND_DELAY, this::startRound);
+        timer = scheduler.schedule(
+                roundPrepareCount < MAX_PREPARES_PER_ROUND ? ROUND_DELAY : Duration.ZERO, this::startRound);
     }
 
     /// Runs a callback only if the phase has not changed meanwhile.

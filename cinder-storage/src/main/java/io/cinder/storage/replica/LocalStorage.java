@@ -81,10 +81,13 @@ public record LocalStorage(
             diskMonitor.reportFailure(operation + " tabletId=" + replica.getTabletId(), failure);
             return;
         }
-        for (Rowset rowset : rowsets) {
-            if (replica.containsRowset(rowset)) {
-                verifyRowset(replica, rowset, () -> {});
-            }
+        rowsets.forEach(rowset -> verifySuspectRowset(replica, rowset));
+    }
+
+    /// Verifies a rowset of which a read failed, if it is still installed. A reader's report alone masks nothing.
+    void verifySuspectRowset(Replica replica, Rowset rowset) {
+        if (replica.containsRowset(rowset)) {
+            verifyRowset(replica, rowset, () -> {});
         }
     }
 }

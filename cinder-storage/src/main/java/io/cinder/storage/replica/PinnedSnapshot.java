@@ -52,7 +52,7 @@ final class PinnedSnapshot implements TabletSnapshot {
         // Rowsets have disjoint versions, so any version of the selection identifies its rowset.
         for (Rowset rowset : rowsets) {
             if (rowset.getVersions().contains(selection.versions().getMinVersion())) {
-                maskRowset(rowset);
+                verifyRowset(rowset);
             }
         }
     }
@@ -69,14 +69,14 @@ final class PinnedSnapshot implements TabletSnapshot {
             return rowset.openSegments();
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-                maskRowset(rowset);
+                verifyRowset(rowset);
             }
             throw failure;
         }
     }
 
-    private void maskRowset(Rowset rowset) {
-        storage.getScheduler().execute(() -> storage.replicas().maskCorruptRowset(replica, rowset));
+    private void verifyRowset(Rowset rowset) {
+        storage.getScheduler().execute(() -> storage.verifySuspectRowset(replica, rowset));
     }
 
     private SegmentSelection excludeLaterVersions(SegmentSelection selection) {

@@ -9,6 +9,7 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.segment.VersionSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class Replica {
     private final TableId tableId;
     private final Set<Rowset> rowsets = new LinkedHashSet<>();
     private final LinkedHashMap<TransactionId, VersionBinding> awaitedParts = new LinkedHashMap<>();
+    /// Corrupt rowsets. Their bytes stay until repair has replaced them, because they may be the best copy left.
+    private final List<Rowset> maskedRowsets = new ArrayList<>();
+
     private @Nullable List<Rowset> cachedRowsetList;
     private VersionSet heldVersions = VersionSet.EMPTY;
     private List<NodeId> peerNodeIds = List.of();
@@ -52,6 +56,17 @@ public final class Replica {
             cachedRowsetList = List.copyOf(rowsets);
         }
         return cachedRowsetList;
+    }
+
+    /// Returns an immutable list of the rowsets to keep across a restart: masked ones too, for their missing versions.
+    public List<Rowset> getRetainedRowsets() {
+        if (maskedRowsets.isEmpty()) {
+            return getRowsets();
+        }
+        List<Rowset> retained = new ArrayList<>(rowsets);
+        maskedRowsets.forEach(
+                masked -> retained.add(masked.withVersions(masked.getVersions().subtract(heldVersions))));
+        return List.copyOf(retained);
     }
 
     public boolean containsRowset(Rowset rowset) {
@@ -132,7 +147,13 @@ public final class Replica {
         }
     }
 
-    void removeRowset(Rowset rowset) {
+    void maskRowset(Rowset rowset) {
+        rowset.getSegments().forEach(StoredSegment::markLive);
+        maskedRowsets.add(rowset);
+        removeRowset(rowset);
+    }
+
+    private void removeRowset(Rowset rowset) {
         checkState(
                 rowsets.remove(rowset),
                 "Unknown rowset with versions=%s in tabletId=%s",
@@ -145,11 +166,13 @@ public final class Replica {
     }
 
     void discardVersionsAfter(long lastVersion) {
-        for (Rowset rowset : getRowsets()) {
-            removeRowset(rowset);
+        List<Rowset> retained = getRetainedRowsets();
+        getRowsets().forEach(this::removeRowset);
+        releaseMaskedRowsets(VersionSet.ALL);
+        for (Rowset rowset : retained) {
             VersionSet remainingVersions = rowset.getVersions().intersect(VersionSet.ofRange(1, lastVersion));
             if (!remainingVersions.isEmpty()) {
-                addRowset(rowset.withVersions(remainingVersions));
+                installRowset(rowset.withVersions(remainingVersions));
             }
         }
         publishedVersion = Math.min(publishedVersion, lastVersion);
@@ -169,6 +192,18 @@ public final class Replica {
         advancePublishedVersion(rowset.getVersions().getMaxVersion());
         if (!awaitedParts.isEmpty()) {
             awaitedParts.values().removeIf(binding -> rowset.getVersions().contains(binding.version()));
+        }
+        if (!maskedRowsets.isEmpty()) {
+            releaseMaskedRowsets(heldVersions);
+        }
+    }
+
+    private void releaseMaskedRowsets(VersionSet replacedVersions) {
+        for (Rowset masked : List.copyOf(maskedRowsets)) {
+            if (masked.getVersions().subtract(replacedVersions).isEmpty()) {
+                maskedRowsets.remove(masked);
+                masked.getSegments().forEach(StoredSegment::markDead);
+            }
         }
     }
 }

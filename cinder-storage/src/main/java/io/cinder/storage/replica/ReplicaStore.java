@@ -140,7 +140,7 @@ public final class ReplicaStore {
                 rowset.getSegments().getFirst().file().getPath(),
                 replica.getPeerNodeIds());
         if (!replica.getPeerNodeIds().isEmpty()) {
-            replica.removeRowset(rowset);
+            replica.maskRowset(rowset);
             recordChange(replica);
         }
     }

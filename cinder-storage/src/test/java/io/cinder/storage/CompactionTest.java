@@ -1,0 +1,93 @@
+package io.cinder.storage;
+
+import static io.cinder.storage.StorageCluster.ALL_NODES;
+import static io.cinder.storage.StorageCluster.TABLET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.storage.replica.TabletSnapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CompactionTest {
+    @Test
+    void boundsSegmentCountUnder5000TinyLoadsFrom50Clients() {
+        var cluster = new StorageCluster(4, StorageConfig.DEFAULT, 1);
+        for (int round = 0; round < 100; round++) {
+            List<CompletableFuture<Boolean>> results = IntStream.range(0, 50)
+                    .mapToObj(_ -> cluster.submitLoad(cluster.beginLoad(List.of(TABLET), 1, 1)))
+                    .toList();
+            assertThat(results).allMatch(cluster.simulation::await);
+            try (TabletSnapshot snapshot =
+                    cluster.simulation.await(cluster.openSnapshot(0, TABLET, cluster.getVersion(TABLET)))) {
+                assertThat(snapshot.openSegments()).hasSizeLessThanOrEqualTo(200);
+            }
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThanOrEqualTo(20);
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void rewritesEachRowOf1000LoadsLessThanTwice() {
+        var cluster = new StorageCluster(5, StorageConfig.DEFAULT, 1);
+        cluster.runLoads(1000, 300, ALL_NODES);
+        cluster.waitUntilSettled();
+        assertThat(cluster.getStatistics(0).totals().compactedRowCount()).isLessThan(2 * 300_000);
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThanOrEqualTo(20);
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void readsOldVersionAfterCompactionHasReplacedItsSegments() {
+        var cluster = new StorageCluster(6, StorageCluster.SMALL_CONFIG, 1);
+        cluster.runLoads(30, 200, ALL_NODES);
+        TabletSnapshot snapshot = cluster.simulation.await(cluster.openSnapshot(0, TABLET, 30));
+        cluster.runLoads(200, 200, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        cluster.assertSnapshotIsExact(snapshot, TABLET, 30);
+        for (int version = 0; version <= 230; version += 10) {
+            cluster.assertSnapshotIsExact(
+                    cluster.simulation.await(cluster.openSnapshot(0, TABLET, version)), TABLET, version);
+        }
+    }
+
+    @Test
+    void mergesOneLoadOf500SegmentsToIdleCount() {
+        var cluster = new StorageCluster(7, StorageCluster.SMALL_CONFIG, 1);
+        assertThat(cluster.simulation.await(cluster.submitLoad(cluster.beginLoad(List.of(TABLET), 500, 10))))
+                .isTrue();
+        cluster.waitUntilSettled();
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThanOrEqualTo(4);
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void shrinksFilesToLiveDataWhenLoadsStop() {
+        var cluster = new StorageCluster(8, StorageCluster.SMALL_CONFIG, 1);
+        long logBytes = 2L * StorageCluster.SMALL_CONFIG.files().logFileBytes();
+        cluster.runLoads(500, 200, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getStatistics(0).fileBytes())
+                .isLessThan(cluster.getStatistics(0).storedBytes() * 3 / 2 + logBytes);
+        cluster.coordinator.removeTablet(TABLET);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getStatistics(0).fileBytes()).isEqualTo(logBytes);
+    }
+
+    @Test
+    void stores7500SmallReplicasInFewFiles() {
+        var cluster = new StorageCluster(9, StorageConfig.DEFAULT, 7500);
+        for (int index = 0; index < 2; index++) {
+            assertThat(cluster.simulation.await(cluster.submitLoad(cluster.beginLoad(cluster.getTabletIds(), 1, 3))))
+                    .isTrue();
+        }
+        cluster.waitUntilSettled();
+        assertThat(cluster.getStatistics(0).fileCount()).isLessThanOrEqualTo(4);
+        IntStream.of(ALL_NODES).forEach(nodeIndex -> cluster.getNode(nodeIndex).failPower());
+        cluster.restartNode(0);
+        cluster.assertReadsAreExact(0);
+    }
+}

@@ -1,0 +1,244 @@
+package io.cinder.storage;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.ReplicaId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.membership.RegisterNode;
+import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadNodeAssignments;
+import io.cinder.protocol.publish.ReplicaAssignment;
+import io.cinder.protocol.publish.ResolvePendingParts;
+import io.cinder.protocol.publish.VersionBinding;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/// The coordinator's side of the storage protocols, for one table whose tablets are on every node.
+final class FakeCoordinator {
+    static final TableSchema SCHEMA =
+            new TableSchema(1, List.of(new Column(0, "id", DataType.BIGINT, false)), List.of(0), List.of(0), 1, null);
+
+    private static final TableDescriptor TABLE =
+            new TableDescriptor(new TableId(1), new DatabaseId(1), new TableDefinition("test", SCHEMA, 3, Map.of()));
+    private static final Duration POLL_CHECK_INTERVAL = Duration.ofMillis(5);
+
+    private final Scheduler scheduler;
+    private final List<NodeId> nodeIds;
+    private final Map<NodeId, NodeDescriptor> nodes = new TreeMap<>();
+    private final Map<UUID, NodeIncarnation> incarnationsByNonce = new HashMap<>();
+    private final Map<TabletId, Long> tabletVersions = new TreeMap<>();
+    /// The event with log index `n` is element `n - 1`.
+    private final List<PublishEvent> events = new ArrayList<>();
+    private final NavigableMap<Long, PublishEvent.TransactionCommitted> retainedCommits = new TreeMap<>();
+    private final Map<NodeId, Report> reports = new TreeMap<>();
+    private final Set<TransactionId> openTransactions = new HashSet<>();
+    private ClusterIdentity cluster = new ClusterIdentity(new UUID(0, 1), 0);
+    private Map<TabletId, Long> sharedVersions = Map.of();
+    private long transactionCount;
+    private int truncatedIndex;
+
+    FakeCoordinator(SimulatedProcess process, List<NodeId> nodeIds) {
+        this.scheduler = process.getEnvironment().scheduler();
+        this.nodeIds = nodeIds;
+        Rpc rpc = process.getRpc();
+        registerHandler(rpc, ProbeLeader.class, _ -> Empty.INSTANCE);
+        registerHandler(rpc, RegisterNode.class, this::registerNode);
+        registerHandler(rpc, Heartbeat.class, this::handleHeartbeat);
+        registerHandler(rpc, ReadNodeAssignments.class, this::readAssignments);
+        registerHandler(rpc, ResolvePendingParts.class, this::resolveParts);
+        registerHandler(
+                rpc,
+                ReadSnapshot.class,
+                _ -> new ReadSnapshot.Response(
+                        events.size(), null, incarnationsByNonce.size(), List.copyOf(nodes.values()), List.of()));
+        rpc.registerHandler(PollPublishes.class, request -> {
+            var response = new CompletableFuture<PollPublishes.Response>();
+            answerPoll((int) request.afterIndex(), request.maxWait(), response);
+            return response;
+        });
+    }
+
+    void createTablets(List<TabletId> tabletIds) {
+        tabletIds.forEach(tabletId -> tabletVersions.put(tabletId, 0L));
+        events.add(new PublishEvent.ReplicasAssigned(TABLE, createAssignments(tabletIds)));
+    }
+
+    void removeTablet(TabletId tabletId) {
+        tabletVersions.remove(tabletId);
+        events.add(new PublishEvent.ReplicasRemoved(List.of(tabletId)));
+    }
+
+    TransactionId beginTransaction() {
+        var transactionId = new TransactionId(++transactionCount);
+        openTransactions.add(transactionId);
+        return transactionId;
+    }
+
+    void abortTransaction(TransactionId transactionId) {
+        openTransactions.remove(transactionId);
+    }
+
+    void commitTransaction(TransactionId transactionId, List<TabletManifest> manifests) {
+        openTransactions.remove(transactionId);
+        var commit = new PublishEvent.TransactionCommitted(
+                transactionId,
+                manifests.stream()
+                        .map(manifest ->
+                                new VersionBinding(manifest, tabletVersions.merge(manifest.tabletId(), 1L, Long::sum)))
+                        .toList());
+        events.add(commit);
+        retainedCommits.put((long) events.size(), commit);
+    }
+
+    boolean isCurrent(NodeIncarnation incarnation) {
+        return nodes.get(incarnation.nodeId()).incarnation().equals(incarnation);
+    }
+
+    void truncateEvents() {
+        truncatedIndex = events.size();
+    }
+
+    void replaceClusterId() {
+        cluster = new ClusterIdentity(new UUID(0, 2), 0);
+    }
+
+    /// Acts like a recovery that lost the versions of `tabletId` after `version`.
+    void startEpoch(TabletId tabletId, long version) {
+        cluster = new ClusterIdentity(cluster.clusterId(), cluster.epoch() + 1);
+        tabletVersions.put(tabletId, version);
+        sharedVersions = new TreeMap<>(tabletVersions);
+        retainedCommits.clear();
+    }
+
+    int getRetainedCommitCount() {
+        return retainedCommits.size();
+    }
+
+    Map<TabletId, Long> getReportedGaps(int nodeIndex) {
+        return reports.get(new NodeId(nodeIndex)).gaps();
+    }
+
+    private static <R, Q extends Request<R>> void registerHandler(Rpc rpc, Class<Q> type, Function<Q, R> handler) {
+        rpc.registerHandler(
+                type, request -> CompletableFuture.completedFuture(request).thenApply(handler));
+    }
+
+    private RegisterNode.Response registerNode(RegisterNode request) {
+        if (request.knownCluster() != null
+                && !request.knownCluster().clusterId().equals(cluster.clusterId())) {
+            throw new CinderException(ErrorCode.IDENTITY_MISMATCH, "The disk belongs to another cluster");
+        }
+        var nodeId = new NodeId(Integer.parseInt(request.name().replace("node-", "")));
+        var incarnation = new NodeIncarnation(nodeId, incarnationsByNonce.size() + 1L);
+        if (incarnationsByNonce.putIfAbsent(request.startNonce(), incarnation) == null) {
+            nodes.put(
+                    nodeId, new NodeDescriptor(incarnation, request.name(), request.address(), 0, "", NodeState.ALIVE));
+            reports.remove(nodeId);
+            events.add(new PublishEvent.TableAltered(TABLE));
+        }
+        return new RegisterNode.Response(cluster, incarnationsByNonce.get(request.startNonce()));
+    }
+
+    private Heartbeat.Response handleHeartbeat(Heartbeat heartbeat) {
+        if (!isCurrent(heartbeat.incarnation())) {
+            throw new CinderException(ErrorCode.STALE_INCARNATION, "A later incarnation has registered");
+        }
+        Report previous = reports.getOrDefault(heartbeat.incarnation().nodeId(), new Report(0, 0, Map.of()));
+        long baseSequenceNumber = heartbeat.gaps().baseSequenceNumber();
+        boolean applicable = heartbeat.sequenceNumber() > previous.sequenceNumber()
+                && (baseSequenceNumber == 0 || baseSequenceNumber == previous.sequenceNumber());
+        if (applicable) {
+            Map<TabletId, Long> gaps = new HashMap<>(baseSequenceNumber == 0 ? Map.of() : previous.gaps());
+            heartbeat.gaps().changed().forEach(gap -> gaps.put(gap.tabletId(), gap.contiguousVersion()));
+            heartbeat.gaps().closed().forEach(gaps::remove);
+            reports.put(
+                    heartbeat.incarnation().nodeId(),
+                    new Report(heartbeat.sequenceNumber(), heartbeat.durableIndex(), gaps));
+            retainedCommits
+                    .entrySet()
+                    .removeIf(entry -> entry.getValue().bindings().stream()
+                            .allMatch(binding -> isDurableOnMajority(entry.getKey(), binding)));
+        }
+        return new Heartbeat.Response(!applicable, incarnationsByNonce.size());
+    }
+
+    private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {
+        long durableCount = reports.values().stream()
+                .filter(report -> report.durableIndex() >= commitIndex
+                        && report.gaps().getOrDefault(binding.manifest().tabletId(), Long.MAX_VALUE)
+                                >= binding.version())
+                .count();
+        return durableCount > nodeIds.size() / 2;
+    }
+
+    private ReadNodeAssignments.Response readAssignments(ReadNodeAssignments request) {
+        return new ReadNodeAssignments.Response(
+                events.size(),
+                List.of(TABLE),
+                createAssignments(tabletVersions.keySet()),
+                List.copyOf(retainedCommits.values()),
+                request.dataEpoch() == cluster.epoch() ? Map.of() : sharedVersions);
+    }
+
+    private List<ReplicaAssignment> createAssignments(Collection<TabletId> tabletIds) {
+        return tabletIds.stream()
+                .map(id -> new ReplicaAssignment(
+                        new ReplicaId(id.value()), id, TABLE.id(), tabletVersions.get(id), nodeIds))
+                .toList();
+    }
+
+    private ResolvePendingParts.Response resolveParts(ResolvePendingParts request) {
+        return new ResolvePendingParts.Response(request.parts().stream()
+                .filter(part -> !openTransactions.contains(part.transactionId()))
+                .map(part -> new ResolvePendingParts.ClosedPart(part, tabletVersions.getOrDefault(part.tabletId(), 0L)))
+                .toList());
+    }
+
+    private void answerPoll(int afterIndex, Duration maxWait, CompletableFuture<PollPublishes.Response> response) {
+        if (afterIndex < truncatedIndex) {
+            response.complete(new PollPublishes.Truncated());
+        } else if (afterIndex < events.size() || !maxWait.isPositive()) {
+            response.complete(
+                    new PollPublishes.Events(events.size(), List.copyOf(events.subList(afterIndex, events.size()))));
+        } else {
+            scheduler.schedule(
+                    POLL_CHECK_INTERVAL, () -> answerPoll(afterIndex, maxWait.minus(POLL_CHECK_INTERVAL), response));
+        }
+    }
+
+    private record Report(long sequenceNumber, long durableIndex, Map<TabletId, Long> gaps) {}
+}

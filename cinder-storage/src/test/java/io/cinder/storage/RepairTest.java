@@ -1,0 +1,142 @@
+package io.cinder.storage;
+
+import static io.cinder.storage.StorageCluster.ALL_NODES;
+import static io.cinder.storage.StorageCluster.TABLET;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.error.ErrorCode;
+import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.testkit.SimulatedDisk;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+    private final StorageCluster cluster = new StorageCluster(3, StorageCluster.SMALL_CONFIG, 1);
+    private final Simulation simulation = cluster.simulation;
+
+    @Test
+    void answersFirstReadAfterMissing200LoadsWhileOnePeerIsPaused() {
+        cluster.getNode(2).kill();
+        cluster.runLoads(200, 100, 0, 1);
+        cluster.getNode(0).pause();
+        cluster.restartNode(2);
+        cluster.assertReadsAreExact(2);
+    }
+
+    @Test
+    void fillsGapsWhenEveryReplicaLacksOtherVersions() {
+        for (int index = 0; index < 60; index++) {
+            cluster.runLoads(1, 50, index % 3, (index + 1) % 3);
+        }
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void failsReadAcrossGapAndReportsContiguousVersion() {
+        cluster.runLoads(3, 50, ALL_NODES);
+        simulation
+                .getNetwork()
+                .blockLink(cluster.getNode(2).getAddress(), cluster.getNode(0).getAddress());
+        simulation
+                .getNetwork()
+                .blockLink(cluster.getNode(2).getAddress(), cluster.getNode(1).getAddress());
+        cluster.runLoads(1, 50, 0, 1);
+        cluster.runLoads(200, 50, ALL_NODES);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThatThrownBy(() -> cluster.assertReadsAreExact(2))
+                .hasMessageContaining("requestedVersion=204 exceeds contiguousVersion=3");
+        cluster.assertSnapshotIsExact(simulation.await(cluster.openSnapshot(2, TABLET, 3)), TABLET, 3);
+        assertThat(cluster.coordinator.getReportedGaps(2)).isEqualTo(Map.of(TABLET, 3L));
+        assertThat(cluster.getStatistics(2).maxSegmentCount())
+                .as("a gap does not block compaction")
+                .isLessThanOrEqualTo(4);
+
+        simulation.getNetwork().healPartitions();
+        cluster.waitUntilSettled();
+        simulation.runUntil(() -> cluster.coordinator.getReportedGaps(2).isEmpty());
+        cluster.assertReadsAreExact(2);
+        assertThat(cluster.getStatistics(2).totals().repairedBytes())
+                .as("only the missing version is sent")
+                .isLessThan(1000);
+    }
+
+    @Test
+    void repairsCorruptionThatScrubFinds() {
+        corruptSettledReplica();
+        simulation.runUntil(() -> cluster.getStatistics(0).totals().corruptRowsetCount() > 0);
+        cluster.waitUntilSettled();
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void repairsCorruptionThatReaderReports() {
+        corruptSettledReplica();
+        try (TabletSnapshot snapshot = simulation.await(cluster.openSnapshot(0, TABLET, 1))) {
+            snapshot.reportCorruption(snapshot.openSegments().getFirst());
+        }
+        simulation.runFor(Duration.ofMillis(50));
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void keepsCorruptBytesUntilPeerReplacesThem() {
+        String path = corruptSettledReplica();
+        cluster.getNode(1).kill();
+        cluster.getNode(2).kill();
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.coordinator.getReportedGaps(0)).isEqualTo(Map.of(TABLET, 0L));
+        cluster.restartNode(0);
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.getNode(0).getDisk().listFiles()).contains(path);
+        cluster.restartNode(1);
+        simulation.runUntil(() -> !cluster.getNode(0).getDisk().listFiles().contains(path));
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void reportsFullDiskAndCatchesUpWhenSpaceReturns() {
+        SimulatedDisk disk = cluster.getNode(2).getDisk();
+        long capacityBytes = disk.getCapacityBytes();
+        disk.setCapacityBytes(disk.getUsedBytes());
+        for (int index = 0; index < 100; index++) {
+            assertThat(simulation.await(cluster.submitLoad(cluster.beginLoad(List.of(TABLET), 1, 200))))
+                    .isTrue();
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThatThrownBy(() -> cluster.runLoads(1, 200, 2)).hasMessageContaining("The disk of nodeId=2 is full");
+        disk.setCapacityBytes(capacityBytes);
+        cluster.waitUntilSettled();
+        cluster.runLoads(1, 200, ALL_NODES);
+        cluster.assertReadsAreExact(2);
+    }
+
+    @Test
+    void reportsFailingDiskAndContinuesWhenItRecovers() {
+        cluster.getNode(2).getDisk().setErrorProbability(1);
+        assertThatThrownBy(() -> cluster.runLoads(1, 200, 2)).hasMessageContaining("Cannot append to the segment log");
+        cluster.runLoads(20, 200, 0, 1);
+        simulation.runFor(Duration.ofSeconds(5));
+        cluster.getNode(2).getDisk().setErrorProbability(0);
+        cluster.runLoads(1, 200, ALL_NODES);
+        cluster.assertReadsAreExact(2);
+    }
+
+    /// Flips a bit among the values of node 0's only segment, and returns the path of its file.
+    private String corruptSettledReplica() {
+        cluster.runLoads(1, 2000, ALL_NODES);
+        cluster.waitUntilSettled();
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        String path = disk.listFiles().stream()
+                .filter(name -> name.endsWith(".segments"))
+                .findFirst()
+                .orElseThrow();
+        disk.flipBit(path, 8000);
+        assertThatThrownBy(() -> cluster.assertReadsAreExact(0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
+        return path;
+    }
+}
