@@ -1,7 +1,9 @@
 package io.cinder.coordinator.consensus;
 
+import com.google.common.primitives.Longs;
 import io.cinder.core.runtime.Disk;
 import java.io.IOException;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /// Names and deletes the directories under `checkpoints`: one per snapshot index, and one per download.
@@ -29,6 +31,13 @@ final class CheckpointDirectories {
         String path = getSnapshotPath(snapshotIndex);
         deleteDirectories(disk, path::equals);
         return path;
+    }
+
+    static void deleteSnapshots(Disk disk, LongPredicate indexFilter) throws IOException {
+        deleteDirectories(disk, path -> {
+            Long snapshotIndex = Longs.tryParse(path.substring(ROOT.length() + 1));
+            return snapshotIndex != null && indexFilter.test(snapshotIndex);
+        });
     }
 
     static void deleteDirectories(Disk disk, Predicate<String> pathFilter) throws IOException {

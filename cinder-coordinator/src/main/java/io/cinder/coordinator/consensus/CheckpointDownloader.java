@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,10 @@ final class CheckpointDownloader {
 
     private final MemberContext context;
     private final Disk disk;
+    // Verifying a large store again could take longer than the leader's snapshot interval, and so never succeed in
+    // time.
+    // Only the tasks of the running download use this set.
+    private final Set<String> verifiedFiles = new HashSet<>();
     private boolean downloading;
     private @Nullable Download finishedDownload;
 
@@ -110,6 +116,7 @@ final class CheckpointDownloader {
                     disk.delete(getPath(fileName));
                 }
             }
+            verifiedFiles.retainAll(disk.listDirectory(directory));
             Deque<MissingRange> ranges = new ArrayDeque<>();
             for (Map.Entry<String, Long> entry : sizesByName.entrySet()) {
                 String path = getPath(entry.getKey());
@@ -155,7 +162,8 @@ final class CheckpointDownloader {
                         file.sync();
                     }
                 }
-                context.store().verifyCheckpoint(directory);
+                context.store().verifyCheckpoint(directory, verifiedFiles);
+                verifiedFiles.addAll(sizesByName.keySet());
                 return this;
             } catch (IOException | CinderException failure) {
                 // Power loss may have torn a partial file, so the next download must not reuse it.

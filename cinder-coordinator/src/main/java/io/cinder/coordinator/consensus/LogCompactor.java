@@ -1,9 +1,10 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.protocol.rpc.Empty;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.report.RaftGroupMembers;
-import java.util.concurrent.Executors;
+import java.io.IOException;
 
 /// Replaces applied entries with a checkpoint of the store. Its methods run as tasks of the node.
 ///
@@ -42,9 +43,9 @@ final class LogCompactor {
             return;
         }
         flushing = true;
-        // The checkpoint blocks the event loop, but then has to write only what changed during the flush.
+        long currentIndex = state.log().snapshotIndex();
         executor.addCallback(
-                context.runInBackground(Executors.callable(context.store()::flushChanges)),
+                context.runInBackground(() -> prepareSnapshot(currentIndex)),
                 _ -> {
                     flushing = false;
                     if (isSnapshotDue()) {
@@ -52,6 +53,13 @@ final class LogCompactor {
                     }
                 },
                 executor::reportFailure);
+    }
+
+    /// Does the slow work on a worker, so that the event loop has to write only what changed meanwhile.
+    private Empty prepareSnapshot(long currentIndex) throws IOException {
+        CheckpointDirectories.deleteSnapshots(context.environment().disk(), index -> index < currentIndex);
+        context.store().flushChanges();
+        return Empty.INSTANCE;
     }
 
     private boolean isSnapshotDue() {

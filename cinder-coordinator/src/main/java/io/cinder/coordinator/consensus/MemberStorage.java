@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +89,8 @@ final class MemberStorage implements Closeable {
     void openLog(MemberList groupInitialMembers) throws IOException {
         initialMembers = groupInitialMembers;
         switchLog(findSnapshot().orElse(null));
+        CheckpointDirectories.deleteSnapshots(
+                disk, index -> index != log.getBasePosition().index());
         diskState = DiskState.INTACT;
     }
 
@@ -199,7 +202,7 @@ final class MemberStorage implements Closeable {
                 return Optional.of("directory '%s' is missing".formatted(path));
             }
             try {
-                store.verifyCheckpoint(path);
+                store.verifyCheckpoint(path, Set.of());
             } catch (CinderException failure) {
                 if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
                     // A read error may be transient, and is no reason to discard the log.
@@ -226,9 +229,5 @@ final class MemberStorage implements Closeable {
         metadataChanged = true;
         syncChanges();
         log.deleteOtherFiles();
-        String currentPath =
-                CheckpointDirectories.getSnapshotPath(log.getBasePosition().index());
-        CheckpointDirectories.deleteDirectories(
-                disk, path -> !path.equals(currentPath) && !CheckpointDirectories.isDownloadPath(path));
     }
 }

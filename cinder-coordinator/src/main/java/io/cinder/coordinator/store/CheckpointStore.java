@@ -1,5 +1,6 @@
 package io.cinder.coordinator.store;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// A store whose only durable form is a checkpoint: a directory of files on the process's disk.
@@ -14,7 +15,9 @@ public interface CheckpointStore extends KeyValueStore {
     void createCheckpoint(String directory);
 
     /// Checks that the checkpoint in `directory` is complete and matches its checksums. Runs on a worker.
-    void verifyCheckpoint(String directory);
+    ///
+    /// @param verifiedFiles names of immutable files whose contents need no further check
+    void verifyCheckpoint(String directory, Set<String> verifiedFiles);
 
     /// Replaces the contents with the checkpoint in `directory`, or with nothing if that is null.
     void restoreCheckpoint(@Nullable String directory);

@@ -12,15 +12,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -112,11 +116,16 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     }
 
     @Override
-    public synchronized void verifyCheckpoint(String directory) {
+    public synchronized void verifyCheckpoint(String directory, Set<String> verifiedFiles) {
         checkState(!closed, "The store is closed");
         try (RocksDB checkpoint = RocksDB.openReadOnly(
                 options.getDatabaseOptions(), resolvePath(directory), options.getColumnFamilies(), new ArrayList<>())) {
-            checkpoint.verifyChecksum();
+            for (LiveFileMetaData file : checkpoint.getLiveFilesMetaData()) {
+                Path path = Path.of(file.path(), file.fileName());
+                if (!verifiedFiles.contains(String.valueOf(path.getFileName()))) {
+                    verifyTableFile(path);
+                }
+            }
         } catch (RocksDBException failure) {
             throw translateFailure("verify", directory, failure);
         }
@@ -153,6 +162,14 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         closeDatabase();
         writeOptions.close();
         options.close();
+    }
+
+    private static void verifyTableFile(Path path) throws RocksDBException {
+        try (var readerOptions = new Options();
+                var reader = new SstFileReader(readerOptions)) {
+            reader.open(path.toString());
+            reader.verifyChecksum();
+        }
     }
 
     private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {

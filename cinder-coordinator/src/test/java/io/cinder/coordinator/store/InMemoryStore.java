@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
@@ -80,7 +81,7 @@ public final class InMemoryStore implements CheckpointStore {
     }
 
     @Override
-    public void verifyCheckpoint(String directory) {
+    public void verifyCheckpoint(String directory, Set<String> verifiedFiles) {
         readPayload(directory);
     }
 

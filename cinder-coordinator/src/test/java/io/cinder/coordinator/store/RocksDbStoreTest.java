@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,7 +59,7 @@ class RocksDbStoreTest {
         for (int round = 0; round < 2; round++) {
             putKeys(keyspace, 3);
             store.flushChanges();
-            store.verifyCheckpoint("checkpoint");
+            store.verifyCheckpoint("checkpoint", Set.of());
             store.restoreCheckpoint("checkpoint");
             assertThat(scanKeys(keyspace, 0, 255)).containsExactly(1, 2);
             assertThat(store.getValue(keyspace, new byte[] {2})).isEqualTo(VALUE);
@@ -77,7 +78,7 @@ class RocksDbStoreTest {
         byte[] bytes = Files.readAllBytes(file);
         bytes[10] ^= 1;
         Files.write(file, bytes);
-        assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint"))
+        assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint", Set.of()))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
     }
 
