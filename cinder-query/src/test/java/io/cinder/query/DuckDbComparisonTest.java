@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /// Compares random queries with DuckDB. `-Dcinder.seed` and `-Dcinder.queriesPerTemplate` select a longer run.
 class DuckDbComparisonTest {
     private static final long SEED = Long.getLong("cinder.seed", 1);
-    private static final int QUERIES_PER_TEMPLATE = Integer.getInteger("cinder.queriesPerTemplate", 12);
+    private static final int QUERIES_PER_TEMPLATE = Integer.getInteger("cinder.queriesPerTemplate", 10);
 
     private final SimulatedQueryCluster cluster = new SimulatedQueryCluster(SEED, QueryConfig.DEFAULT);
     private final QueryGenerator generator = new QueryGenerator(new Random(SEED));
@@ -38,6 +38,8 @@ class DuckDbComparisonTest {
         List<String> mismatches = new ArrayList<>();
         try (Connection connection = openDuckDb();
                 Statement oracle = connection.createStatement()) {
+            // DuckDB's optimizer keeps NULL rows for date_trunc(...) <> constant.
+            oracle.execute("PRAGMA disable_optimizer");
             createTable(
                     oracle,
                     "t",

@@ -39,7 +39,6 @@ final class QueryGenerator {
             SELECT id, (SELECT {aggregate} FROM u WHERE {correlation}) FROM t
             SELECT id FROM t WHERE (SELECT COALESCE(SUM(u.k), 0) + COUNT(*) FROM u WHERE {correlation}) {comparison} {small}
             SELECT id, (SELECT u.id FROM u WHERE {correlation} ORDER BY u.amount, u.id LIMIT 1) FROM t ORDER BY id
-            SELECT id FROM t WHERE k {comparison} {quantifier} (SELECT k FROM u WHERE {condition})
             SELECT {number}, s FROM t WHERE {condition} {setOperation} SELECT {number}, s FROM u
             WITH g AS (SELECT k, SUM(amount) total FROM t WHERE {condition} GROUP BY k) SELECT * FROM g WHERE total >= (SELECT MAX(total) FROM g) OR k > {small}
             SELECT id, {window} OVER (PARTITION BY {column} ORDER BY {column} {direction}, id {frame}) FROM t ORDER BY id
@@ -57,7 +56,6 @@ final class QueryGenerator {
             text; 'a'; ''; 'ab'; 'a '; 'é'; '日本'; '😀'; '～'
             not; ; NOT
             comparison; =; <>; <; <=; >; >=
-            quantifier; ANY; ALL
             direction; ASC; DESC; ASC NULLS LAST; DESC NULLS FIRST
             column; k; big; amount; wide; f; s; d; ts; flag
             join; JOIN; LEFT JOIN; RIGHT JOIN; FULL JOIN

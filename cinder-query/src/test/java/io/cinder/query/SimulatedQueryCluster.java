@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// Four simulated nodes with query engines. Queries go to the first.
 final class SimulatedQueryCluster {
     /// The simulated time that passes whenever a query hands work to the event loop.
-    static final Duration STEP = Duration.ofMinutes(1);
+    private static final Duration STEP = Duration.ofMinutes(1);
 
     final Simulation simulation;
     final List<SimulatedProcess> processes;

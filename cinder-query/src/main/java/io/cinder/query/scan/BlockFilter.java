@@ -26,7 +26,9 @@ final class BlockFilter {
     }
 
     static List<BlockFilter> createFilters(PlanNode.TabletScan scan) {
+        // The chunks of the transaction column hold versions, so their statistics do not apply.
         return IntStream.range(0, scan.columns().size())
+                .filter(index -> !scan.columns().get(index).equals(PlanNode.TabletScan.TRANSACTION_COLUMN))
                 .mapToObj(index -> ColumnRange.deriveRange(scan.conditions(), index)
                         .map(range -> new BlockFilter(index, scan.getTypes().get(index), range)))
                 .flatMap(Optional::stream)

@@ -17,7 +17,9 @@ public interface Evaluator {
         return switch (expression) {
             case Expression.Reference reference -> batch -> batch.getVector(reference.columnIndex());
             case Expression.Constant constant -> new ConstantEvaluator(constant);
-            case Expression.Call call -> compileCall(call, compileExpressions(call.arguments()));
+            case Expression.Call call ->
+                MembershipEvaluator.tryCompile(call)
+                        .orElseGet(() -> compileCall(call, compileExpressions(call.arguments())));
         };
     }
 

@@ -5,6 +5,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.Tokenizer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -18,12 +19,13 @@ import org.apache.calcite.config.NullCollation;
 import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.RelRule;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
-import org.apache.calcite.rel.core.RelFactories;
+import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.rules.CoreRules;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
@@ -44,10 +46,10 @@ import org.apache.calcite.sql.validate.SqlConformance;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
-import org.apache.calcite.sql2rel.RelDecorrelator;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.apache.calcite.sql2rel.TopDownGeneralDecorrelator;
 import org.apache.calcite.tools.RelBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +64,14 @@ public final class LogicalPlanner {
             .withConformance(CONFORMANCE)
             .withIdentifierExpansion(true)
             .withDefaultNullCollation(NullCollation.LOW);
-    private static final SqlToRelConverter.Config CONVERTER_CONFIG =
-            SqlToRelConverter.config().withInSubQueryThreshold(Integer.MAX_VALUE);
-    private static final List<RelOptRule> SUBQUERY_RULES = List.of(
+    private static final SqlToRelConverter.Config CONVERTER_CONFIG = SqlToRelConverter.config()
+            .withRelBuilderFactory(InputPreservingRelBuilder::new)
+            .withInSubQueryThreshold(Integer.MAX_VALUE);
+    private static final List<RelOptRule> SUBQUERY_RULES = configureRules(
             CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
             CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE,
             CoreRules.JOIN_SUB_QUERY_TO_CORRELATE);
-    private static final List<RelOptRule> FILTER_RULES = List.of(
+    private static final List<RelOptRule> FILTER_RULES = configureRules(
             CoreRules.FILTER_INTO_JOIN,
             CoreRules.JOIN_CONDITION_PUSH,
             CoreRules.FILTER_PROJECT_TRANSPOSE,
@@ -160,9 +163,22 @@ public final class LogicalPlanner {
     }
 
     private static RelNode optimizePlan(RelNode plan) {
-        RelBuilder builder = RelFactories.LOGICAL_BUILDER.create(plan.getCluster(), null);
-        RelNode decorrelated = RelDecorrelator.decorrelateQuery(plan, builder);
+        RelBuilder builder = new InputPreservingRelBuilder(plan.getCluster(), null);
+        // Calcite's default decorrelator turns an uncorrelated EXISTS beside a correlated one into TRUE.
+        RelNode decorrelated = hasCorrelation(plan) ? TopDownGeneralDecorrelator.decorrelateQuery(plan, builder) : plan;
         return new RelFieldTrimmer(null, builder).trim(applyRules(decorrelated, FILTER_RULES));
+    }
+
+    private static boolean hasCorrelation(RelNode node) {
+        return node instanceof Correlate || node.getInputs().stream().anyMatch(LogicalPlanner::hasCorrelation);
+    }
+
+    private static List<RelOptRule> configureRules(RelRule<?>... rules) {
+        return Arrays.stream(rules)
+                .map(rule -> rule.config
+                        .withRelBuilderFactory(InputPreservingRelBuilder::new)
+                        .toRule())
+                .toList();
     }
 
     private static RelNode applyRules(RelNode plan, List<RelOptRule> rules) {

@@ -1,6 +1,7 @@
 package io.cinder.sql.planner;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.DateUnit;
@@ -168,6 +169,10 @@ final class QueryNormalizer {
             scopes.pop();
             scopes.push(token.matches("SELECT") ? Scope.PLAIN : Scope.ORDINALS);
         }
+        if (matchesAny(0, "ANY", "SOME", "ALL") && matchesAny(-1, "=", "<", ">") && matchesAny(1, "(")) {
+            // Calcite's rewrite of these confuses its own fields with columns named c, d or m.
+            throw new CinderException(ErrorCode.UNSUPPORTED, word + " is not supported; use IN, EXISTS, MIN or MAX");
+        }
         String replacement = rewriteSpecialSyntax(word);
         if (replacement != null) {
             return replacement;
@@ -248,7 +253,7 @@ final class QueryNormalizer {
     private boolean isKeyword(String word) {
         return switch (word) {
             case "LEFT", "RIGHT", "FULL" -> matchesAny(1, "JOIN", "OUTER");
-            case "FILTER", "ANY", "SOME" -> matchesAny(1, "(");
+            case "FILTER" -> matchesAny(1, "(");
             case "OFFSET" -> peekToken(1).kind() == Token.Kind.NUMBER;
             case "CURRENT" -> matchesAny(1, "ROW");
             case "NULLS" -> matchesAny(1, "FIRST", "LAST");

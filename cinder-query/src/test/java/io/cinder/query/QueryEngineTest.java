@@ -1,0 +1,163 @@
+package io.cinder.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TransactionId;
+import io.cinder.query.engine.QueryConfig;
+import io.cinder.query.routing.RoutingConfig;
+import io.cinder.query.scan.ScanConfig;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class QueryEngineTest {
+    private final SimulatedQueryCluster cluster =
+            new SimulatedQueryCluster(1, new QueryConfig(2 << 20, 1 << 20, ScanConfig.DEFAULT, RoutingConfig.DEFAULT));
+    private final QuerySession session = SimulatedQueryCluster.createSession(null);
+
+    QueryEngineTest() {
+        cluster.tables.createTable(
+                "CREATE TABLE t (value INT NOT NULL, day DATE) DUPLICATE KEY (value) PARTITION BY date_trunc('day', day) DISTRIBUTED BY HASH (value) BUCKETS 4");
+        loadRange(0, 300);
+    }
+
+    @Test
+    void usesNewLiteralsWithCachedPlan() {
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE value < 10")).containsExactly("10");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE value < 20.5"))
+                .containsExactly("21");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM DB.T WHERE value < ?", session, "5"))
+                .containsExactly("5");
+    }
+
+    @Test
+    void plansAgainWhenTableWasReplaced() {
+        assertThat(cluster.queryRows("SELECT * FROM t")).hasSize(300);
+        cluster.tables.createTable(
+                "CREATE TABLE t (name STRING) DUPLICATE KEY (name) DISTRIBUTED BY HASH (name) BUCKETS 1");
+        cluster.tables.loadRows("t", List.of(List.of("new")));
+        assertThat(cluster.queryRows("SELECT * FROM t")).containsExactly("new");
+    }
+
+    @Test
+    void prunesPartitionsAndBuckets() {
+        assertThat(cluster.queryRows("EXPLAIN SELECT * FROM t").getFirst()).endsWith("tablets=12");
+        assertThat(cluster.queryRows("EXPLAIN SELECT * FROM t WHERE day >= '2027-01-02'")
+                        .getFirst())
+                .endsWith("tablets=8");
+        assertThat(cluster.queryRows("EXPLAIN SELECT * FROM t WHERE day = '2027-01-02' AND value = 4")
+                        .getFirst())
+                .endsWith("tablets=1");
+    }
+
+    @Test
+    void namesColumnsBySourceTextAndKeepsTypesOfEmptyResult() {
+        QueryDescription description = cluster.engine.describeQuery(
+                "SELECT day, sum( value ), 1 AS 'one' FROM t WHERE value IS NULL AND value = ? GROUP BY 1 LIMIT 0",
+                session);
+        assertThat(description.columns())
+                .extracting(column -> column.name() + ":" + column.type())
+                .containsExactly("day:DATE", "sum( value ):BIGINT", "one:INT");
+        assertThat(description.parameterCount()).isEqualTo(1);
+    }
+
+    @Test
+    void prefersColumnToAliasInGroupBy() {
+        assertThat(cluster.queryRows("SELECT value % 2 AS value FROM t WHERE value < 4 GROUP BY value"))
+                .hasSize(4);
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT MONTH(day) AS day, SUM(value) AS value FROM t GROUP BY MONTH(day) HAVING SUM(value) > 0 ORDER BY value"))
+                .containsExactly("1|44850");
+    }
+
+    @Test
+    void returnsTransactionOfEachRowBeforeAndAfterMerge() throws IOException {
+        TransactionId transactionId = loadRange(1000, 1005);
+        String sql = "SELECT COUNT(*), MIN(value) FROM t WHERE _txn_id = " + transactionId;
+        assertThat(cluster.queryRows(sql)).containsExactly("5|1000");
+        cluster.tables.mergeSegments();
+        assertThat(cluster.queryRows(sql)).containsExactly("5|1000");
+    }
+
+    @Test
+    void readsKeyRangeAcrossBlocksAndRowGroups() throws IOException {
+        cluster.tables.createTable(
+                "CREATE TABLE big (name STRING, id INT) DUPLICATE KEY (name) DISTRIBUTED BY HASH (id) BUCKETS 1");
+        for (int load = 0; load < 2; load++) {
+            cluster.tables.loadRows(
+                    "big",
+                    LongStream.range(100_000, 150_000)
+                            .mapToObj(id -> List.of("n" + id, id))
+                            .toList());
+        }
+        cluster.tables.mergeSegments();
+        assertThat(cluster.queryRows("SELECT COUNT(*), MAX(id) FROM big WHERE name > 'n120000' AND id <= 140000"))
+                .containsExactly("40000|140000");
+        assertThat(cluster.queryRows("SELECT name FROM big ORDER BY id DESC LIMIT 1, 2"))
+                .containsExactly("n149999", "n149998");
+    }
+
+    @Test
+    void checksAccessToSubqueryTableWhenPlanIsCached() {
+        String sql = "SELECT (SELECT MAX(value) FROM t)";
+        assertThat(cluster.queryRows(sql)).containsExactly("299");
+        var restricted = new QuerySession(
+                "db",
+                "guest",
+                ZoneOffset.UTC,
+                null,
+                session.timeout(),
+                (database, table) -> {
+                    throw new CinderException(ErrorCode.ACCESS_DENIED, database + "." + table);
+                },
+                new QueryCancellation());
+        assertThatThrownBy(() -> cluster.queryRows(sql, restricted)).hasMessage("db.t");
+    }
+
+    @Test
+    void releasesMemoryAfterQueryExceedsLimit() {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> cluster.queryRows("SELECT * FROM t a, t b ORDER BY 1"))
+                    .hasMessageContaining("maxQueryMemoryBytes");
+        }
+        assertThat(cluster.queryRows("SELECT * FROM t ORDER BY 1")).hasSize(300);
+    }
+
+    @Test
+    void stopsWhenCancelledOrTimedOut() {
+        try (QueryResult result = cluster.engine.executeQuery("SELECT * FROM t a, t b", List.of(), session)) {
+            assertThat(result.readBatch()).isNotNull();
+            cluster.simulation.runFor(session.timeout());
+            assertThatThrownBy(result::readBatch).hasMessageContaining("timeoutMillis");
+            session.cancellation().cancel();
+            assertThatThrownBy(result::readBatch).hasMessageContaining("cancelled");
+        }
+    }
+
+    @Test
+    void namesCauseOfInvalidQuery() {
+        assertThatThrownBy(() -> cluster.queryRows("SELECT * FROM missing"))
+                .hasMessageContaining("'missing' not found");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT 1\nFROM t t t")).hasMessageContaining("line 2, column 10");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT (SELECT value FROM t)"))
+                .hasMessageContaining("more than one row");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT 1 = ALL (SELECT value FROM t)"))
+                .hasMessageContaining("not supported");
+    }
+
+    private TransactionId loadRange(long start, long end) {
+        return cluster.tables.loadRows(
+                "t",
+                LongStream.range(start, end)
+                        .mapToObj(
+                                value -> List.of(value, LocalDate.of(2027, 1, 1).plusDays(value % 3)))
+                        .toList());
+    }
+}
