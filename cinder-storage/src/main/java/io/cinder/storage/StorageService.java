@@ -6,6 +6,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.replica.AnnounceMerge;
 import io.cinder.protocol.replica.FetchPendingSegments;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.Prepare;
@@ -19,6 +20,7 @@ import io.cinder.storage.compaction.Scrubber;
 import io.cinder.storage.publish.HeartbeatSender;
 import io.cinder.storage.publish.PendingPartCleaner;
 import io.cinder.storage.publish.PublishSubscriber;
+import io.cinder.storage.repair.MergeExchange;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.PendingSegmentFetcher;
 import io.cinder.storage.repair.RepairScheduler;
@@ -63,7 +65,8 @@ public final class StorageService {
         storage = LocalStorage.create(context.environment(), config.files());
         subscriber = new PublishSubscriber(context, storage);
         checkpointer = new Checkpointer(storage, epoch, config.checkpointInterval(), subscriber::getAppliedIndex);
-        compactor = new Compactor(storage, config.compaction(), mergers);
+        var mergeExchange = new MergeExchange(context, storage, peers, config.repair());
+        compactor = new Compactor(storage, config.compaction(), mergers, mergeExchange::announceMerge);
         reclaimer = new FileReclaimer(storage, config.files().reclaimDelay());
         scrubber = new Scrubber(storage, config.scrubInterval());
         repairs = new RepairScheduler(storage, peers, epoch, config.repair(), compactor::isOverLimit);
@@ -82,6 +85,11 @@ public final class StorageService {
         registerHandler(FetchPendingSegments.class, source::fetchPendingSegments);
         registerHandler(FetchVersions.class, source::fetchVersions);
         registerHandler(ReadSegmentRange.class, source::readSegmentRange);
+        context.rpc().registerReceiver(AnnounceMerge.class, (_, announcement) -> {
+            if (ready) {
+                mergeExchange.fetchMerge(announcement);
+            }
+        });
     }
 
     /// Recovers the disk and reads the node's assignments. The result completes when the node serves requests.

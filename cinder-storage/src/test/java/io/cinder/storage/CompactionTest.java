@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest {
     @Test
@@ -26,18 +28,36 @@ class CompactionTest {
             }
         }
         cluster.simulation.runFor(Duration.ofSeconds(4));
-        assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThanOrEqualTo(20);
+        assertThat(IntStream.of(ALL_NODES).mapToObj(cluster::getStatistics))
+                .allMatch(statistics -> statistics.maxSegmentCount() <= 20);
         cluster.assertReadsAreExact(ALL_NODES);
     }
 
     @Test
-    void rewritesEachRowOf1000LoadsLessThanTwice() {
+    void rewritesEachRowOf1000LoadsLessThanTwiceOverAllReplicas() {
         var cluster = new StorageCluster(5, StorageConfig.DEFAULT, 1);
         cluster.runLoads(1000, 300, ALL_NODES);
         cluster.waitUntilSettled();
-        assertThat(cluster.getStatistics(0).totals().compactedRowCount()).isLessThan(2 * 300_000);
+        assertThat(IntStream.of(ALL_NODES)
+                        .mapToLong(nodeIndex ->
+                                cluster.getStatistics(nodeIndex).totals().compactedRowCount())
+                        .sum())
+                .isLessThan(2 * 300_000);
         assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThanOrEqualTo(20);
         cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void mergesWhileAnyReplicaIsPaused(int pausedNodeIndex) {
+        var cluster = new StorageCluster(10, StorageCluster.SMALL_CONFIG, 1);
+        int[] runningNodes = {(pausedNodeIndex + 1) % 3, (pausedNodeIndex + 2) % 3};
+        cluster.getNode(pausedNodeIndex).pause();
+        cluster.runLoads(200, 20, runningNodes);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(IntStream.of(runningNodes).mapToObj(cluster::getStatistics))
+                .allMatch(statistics -> statistics.maxSegmentCount() <= 4);
+        cluster.assertReadsAreExact(runningNodes);
     }
 
     @Test

@@ -20,9 +20,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /// Runs the merges that [CompactionPolicy] selects, several at once on a hot replica. It belongs to the event loop.
+///
+/// A tablet's preferred replica merges first. The others wait a little longer, and normally get its result meanwhile.
 public final class Compactor {
+    /// The active segment count of the other replicas: 88 by default, just below the count at which loaders pace.
+    private static final double FALLBACK_SEGMENT_COUNT_RATIO = 1.375;
+
     /// A merge of this size takes about 100 ms. Larger ones leave a worker free for the small merges of hot replicas.
     private static final long LARGE_MERGE_BYTES = 16 << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -31,6 +37,7 @@ public final class Compactor {
     private final CompactionConfig config;
     private final CompactionPolicy policy;
     private final MergerPool mergers;
+    private final BiConsumer<Replica, Rowset> onPreferredMerge;
     private final int maxRunningCount;
     /// The replicas above the idle segment count. Others cost nothing here.
     private final Map<Replica, Candidate> candidates = new LinkedHashMap<>();
@@ -42,7 +49,13 @@ public final class Compactor {
     private int runningLargeCount;
     private long compactedRowCount;
 
-    public Compactor(LocalStorage storage, CompactionConfig config, MergerPool mergers) {
+    /// @param onPreferredMerge receives each installed result of a preferred replica
+    public Compactor(
+            LocalStorage storage,
+            CompactionConfig config,
+            MergerPool mergers,
+            BiConsumer<Replica, Rowset> onPreferredMerge) {
+        this.onPreferredMerge = onPreferredMerge;
         this.storage = storage;
         this.config = config;
         this.policy = new CompactionPolicy(config);
@@ -132,12 +145,12 @@ public final class Compactor {
         if (nowNanos - candidate.retryNanos < 0) {
             return List.of();
         }
-        boolean idle = candidate.runningCount == 0
-                && nowNanos - candidate.lastLoadNanos >= config.idleDelay().toNanos();
+        boolean preferred = candidate.replica.isPreferredForMerges();
+        long idleDelayNanos = config.idleDelay().toNanos() * (preferred ? 1 : 2);
+        int activeSegmentCount = (int) (config.activeSegmentCount() * (preferred ? 1 : FALLBACK_SEGMENT_COUNT_RATIO));
+        boolean idle = candidate.runningCount == 0 && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
         return policy.selectInputs(
-                candidate.replica.getRowsets(),
-                mergingRowsets,
-                idle ? config.idleSegmentCount() : config.activeSegmentCount());
+                candidate.replica.getRowsets(), mergingRowsets, idle ? config.idleSegmentCount() : activeSegmentCount);
     }
 
     private void startMerge(Merge merge) {
@@ -151,6 +164,9 @@ public final class Compactor {
                 result -> {
                     compactedRowCount += result.rowCount();
                     storage.replicas().installRowset(replica, result.rowset());
+                    if (replica.isPreferredForMerges()) {
+                        onPreferredMerge.accept(replica, result.rowset());
+                    }
                     finishMerge(merge);
                 },
                 failure -> {

@@ -182,6 +182,7 @@ public final class PublishSubscriber {
     private void applyEvents(Address source, PollPublishes.Events response) {
         if (response.throughIndex() <= appliedIndex) {
             polledCoordinators.remove(source);
+            pollCoordinator(source);
             return;
         }
         enterPhase(Phase.BETWEEN_ROUNDS);

@@ -2,6 +2,7 @@ package io.cinder.storage.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.hash.Hashing;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
@@ -35,6 +36,7 @@ public final class Replica {
     private List<NodeId> peerNodeIds = List.of();
     private long publishedVersion;
     private int segmentCount;
+    private boolean preferredForMerges;
     private boolean removed;
 
     Replica(TabletId tabletId, TableId tableId) {
@@ -82,6 +84,11 @@ public final class Replica {
         return peerNodeIds;
     }
 
+    /// Returns whether this is the one replica of its tablet that merges first, so that its peers fetch the result.
+    public boolean isPreferredForMerges() {
+        return preferredForMerges;
+    }
+
     /// Returns the highest version that this node knows to be committed.
     public long getPublishedVersion() {
         return publishedVersion;
@@ -114,8 +121,14 @@ public final class Replica {
         return heldVersions.contains(version);
     }
 
-    void setPeerNodeIds(List<NodeId> nodeIds) {
-        peerNodeIds = nodeIds;
+    void setHolders(List<NodeId> holderNodeIds, NodeId localNodeId) {
+        peerNodeIds = holderNodeIds.stream()
+                .filter(nodeId -> !nodeId.equals(localNodeId))
+                .toList();
+        // Placement is periodic in the tablet ID, so only a hash spreads the merges over all nodes.
+        int preferredIndex =
+                Hashing.consistentHash(Hashing.murmur3_32_fixed().hashLong(tabletId.value()), holderNodeIds.size());
+        preferredForMerges = holderNodeIds.get(preferredIndex).equals(localNodeId);
     }
 
     void advancePublishedVersion(long version) {

@@ -80,9 +80,7 @@ public final class ReplicaStore {
     /// Rowsets from an earlier assignment of the tablet stay valid, because a version's rows never change.
     public void assignReplica(ReplicaAssignment assignment, NodeId localNodeId) {
         Replica replica = getOrCreateReplica(assignment.tabletId(), assignment.tableId());
-        replica.setPeerNodeIds(assignment.holderNodeIds().stream()
-                .filter(nodeId -> !nodeId.equals(localNodeId))
-                .toList());
+        replica.setHolders(assignment.holderNodeIds(), localNodeId);
         replica.advancePublishedVersion(assignment.version());
         recordChange(replica);
     }

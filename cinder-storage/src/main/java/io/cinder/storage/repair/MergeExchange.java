@@ -1,0 +1,87 @@
+package io.cinder.storage.repair;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.replica.AnnounceMerge;
+import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.VersionSet;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Announces this node's merges, and replaces local segments with the merges of peers. It belongs to the event loop.
+public final class MergeExchange {
+    private static final Logger LOG = LoggerFactory.getLogger(MergeExchange.class);
+    /// A later result is of no use, because the replica has merged by itself.
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+    /// Rows that a local merge already holds are hidden in the fetched one. This bounds the space that they waste.
+    private static final double MIN_REPLACED_FRACTION = 0.25;
+
+    private final LocalStorage storage;
+    private final PeerClient peers;
+    private final NodeContext context;
+    private final int maxConcurrentCount;
+    private int runningCount;
+
+    public MergeExchange(NodeContext context, LocalStorage storage, PeerClient peers, RepairConfig config) {
+        this.context = context;
+        this.storage = storage;
+        this.peers = peers;
+        this.maxConcurrentCount = config.maxConcurrentCount();
+    }
+
+    public void announceMerge(Replica replica, Rowset merged) {
+        var announcement = new AnnounceMerge(
+                context.incarnation().nodeId(),
+                replica.getTabletId(),
+                merged.getVersions().toArray(),
+                merged.getSegmentCount(),
+                merged.getSizeBytes());
+        for (NodeId peer : replica.getPeerNodeIds()) {
+            context.metadata()
+                    .findCachedNode(peer)
+                    .ifPresent(node -> context.rpc().send(node.address(), announcement));
+        }
+    }
+
+    /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
+    public void fetchMerge(AnnounceMerge announcement) {
+        Replica replica = storage.replicas().findReplica(announcement.tabletId());
+        if (replica == null
+                || runningCount >= maxConcurrentCount
+                || !storage.diskMonitor().hasSpaceForRepair()
+                || !isWorthFetching(replica, announcement)) {
+            return;
+        }
+        runningCount++;
+        var request = new FetchVersions(
+                context.clusterEpoch(), replica.getTabletId(), announcement.versionRanges(), /* urgent= */ false);
+        CompletableFuture<Long> imported = peers.callPeer(announcement.sourceNodeId(), request, FETCH_TIMEOUT)
+                .thenCompose(response ->
+                        new RowsetImporter(storage, peers, replica, response, WorkClass.BACKGROUND).importRowsets());
+        Futures.addCallback(imported, storage.getScheduler(), _ -> runningCount--, failure -> {
+            runningCount--;
+            LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());
+        });
+    }
+
+    private static boolean isWorthFetching(Replica replica, AnnounceMerge announcement) {
+        VersionSet versions = VersionSet.fromArray(announcement.versionRanges());
+        int replacedSegmentCount = 0;
+        long replacedBytes = 0;
+        for (Rowset rowset : replica.getRowsets()) {
+            if (rowset.getVersions().subtract(versions).isEmpty()) {
+                replacedSegmentCount += rowset.getSegmentCount();
+                replacedBytes += rowset.getSizeBytes();
+            }
+        }
+        return replacedSegmentCount > announcement.segmentCount()
+                && replacedBytes >= MIN_REPLACED_FRACTION * announcement.sizeBytes();
+    }
+}
