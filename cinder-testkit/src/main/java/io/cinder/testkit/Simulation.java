@@ -6,6 +6,7 @@ import io.cinder.protocol.transport.Address;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ public final class Simulation {
     private final PriorityQueue<Event> timers = new PriorityQueue<>();
     // Most events have no delay, and bypass the heap.
     private final ArrayDeque<Event> dueEvents = new ArrayDeque<>();
+    private @Nullable SimulatedScheduler runningScheduler;
     private long nowNanos;
     private long nextSequenceNumber;
     private long traceHash;
@@ -50,6 +52,11 @@ public final class Simulation {
     /// Returns the generator for a test's own choices.
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    /// Returns the name of the process whose task is running.
+    public Optional<String> findRunningProcessName() {
+        return Optional.ofNullable(runningScheduler).map(SimulatedScheduler::toString);
     }
 
     public long getSeed() {
@@ -156,6 +163,7 @@ public final class Simulation {
             return;
         }
         recordTrace(nowNanos + event.sequenceNumber);
+        runningScheduler = owner;
         try {
             task.run();
         } catch (RuntimeException | AssertionError failure) {
@@ -163,6 +171,8 @@ public final class Simulation {
             if (owner == null || !owner.isStopped()) {
                 throw new AssertionError("Task failed: %s, process=%s: %s".formatted(this, owner, failure), failure);
             }
+        } finally {
+            runningScheduler = null;
         }
     }
 

@@ -1,0 +1,110 @@
+package io.cinder.simulation;
+
+import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.fault.FaultSchedule;
+import io.cinder.simulation.workload.PromiseViolation;
+import io.cinder.simulation.workload.PromiseViolation.Promise;
+import io.cinder.simulation.workload.Workload;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One seed's run: safety under faults, progress while one node stays paused, then convergence and cleanup.
+public final class ClusterScenario {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterScenario.class);
+    private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(20);
+
+    /// Several times the longest timeout and backoff that a fault can leave behind.
+    private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final int PROGRESS_PUSH_COUNT = 5;
+
+    /// What a run did. Two runs of one seed have equal summaries.
+    ///
+    /// @param traceHash covers the order and time of all events, and the contents of all messages
+    public record Summary(
+            long traceHash, Duration virtualTime, int faultCount, int labelCount, int answeredReadCount) {}
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+    private final FaultSchedule faults;
+
+    ClusterScenario(Simulation simulation) {
+        this.simulation = simulation;
+        this.cluster = new SimulatedCluster(simulation);
+        this.workload = new Workload(cluster);
+        this.faults = new FaultSchedule(cluster);
+    }
+
+    /// Runs `seed`, and throws `AssertionError` if a promise or an invariant is violated.
+    public static Summary runSeed(long seed) {
+        return new ClusterScenario(new Simulation(seed)).runPhases();
+    }
+
+    Summary runPhases() {
+        cluster.start();
+        workload.start();
+        faults.start();
+        simulation.runFor(FAULT_PHASE_DURATION);
+        faults.stop();
+        workload.stop();
+        checkProgress();
+        checkConvergence();
+        return new Summary(
+                simulation.getTraceHash(),
+                Duration.ofNanos(simulation.getNanoTime()),
+                faults.getFaultCount(),
+                workload.getLabelCount(),
+                workload.getAnsweredReadCount());
+    }
+
+    private void checkProgress() {
+        SimulatedProcess pausedProcess = faults.getUnreliableNode().getProcess();
+        LOG.info("The faults have ended, and {} stays paused", pausedProcess);
+        pausedProcess.pause();
+        List<CompletableFuture<?>> pushes = Stream.<CompletableFuture<?>>generate(workload::pushRandomPayload)
+                .limit(PROGRESS_PUSH_COUNT)
+                .toList();
+        waitUntilResolved(Promise.NO_STALL, () -> {
+            long runningCount = workload.getRunningOperationCount()
+                    + pushes.stream().filter(push -> !push.isDone()).count();
+            return runningCount == 0
+                    ? Optional.empty()
+                    : Optional.of(runningCount + " operations have no final answer");
+        });
+        waitUntilResolved(Promise.NO_STALL, workload::readAllReplicas);
+        LOG.info("Resuming {}", pausedProcess);
+        pausedProcess.resume();
+    }
+
+    private void checkConvergence() {
+        var check = new ConvergenceCheck(cluster);
+        // No read runs before this, so background repair alone must close every gap.
+        waitUntilResolved(Promise.BOUNDED, check::findOutstandingWork);
+        waitUntilResolved(Promise.DURABLE_AND_VISIBLE, workload::readAllReplicas);
+        workload.dropDatabase();
+        waitUntilResolved(Promise.BOUNDED, check::findRemainingData);
+    }
+
+    private void waitUntilResolved(Promise promise, Supplier<Optional<String>> problemFinder) {
+        long deadlineNanos = simulation.getNanoTime() + PHASE_TIMEOUT.toNanos();
+        for (Optional<String> problem = problemFinder.get(); problem.isPresent(); problem = problemFinder.get()) {
+            if (simulation.getNanoTime() > deadlineNanos) {
+                throw new PromiseViolation(
+                        promise,
+                        "%s, after timeoutSeconds=%d: %s"
+                                .formatted(simulation, PHASE_TIMEOUT.toSeconds(), problem.get()));
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+}

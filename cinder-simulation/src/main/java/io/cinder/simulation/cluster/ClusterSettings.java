@@ -1,0 +1,89 @@
+package io.cinder.simulation.cluster;
+
+import io.cinder.coordinator.CoordinatorConfig;
+import io.cinder.coordinator.consensus.ConsensusConfig;
+import io.cinder.load.LoadConfig;
+import io.cinder.load.pipeline.PipelineConfig;
+import io.cinder.storage.StorageConfig;
+import io.cinder.storage.compaction.CompactionConfig;
+import io.cinder.storage.file.FileConfig;
+import io.cinder.storage.repair.RepairConfig;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/// The shape and the settings of one seed's cluster.
+///
+/// Sizes and delays are far below the defaults, so that a few hundred small loads cause snapshots, log file changes,
+/// compactions, truncated publish feeds and replica moves.
+record ClusterSettings(
+        int coordinatorCount,
+        int nodeCount,
+        int rackCount,
+        CoordinatorConfig coordinator,
+        ConsensusConfig consensus,
+        StorageConfig storage,
+        LoadConfig load) {
+
+    static ClusterSettings drawSettings(RandomGenerator random) {
+        return new ClusterSettings(
+                random.nextInt(5) == 0 ? 5 : 3,
+                random.nextInt(3, 6),
+                random.nextInt(1, 5),
+                drawCoordinatorConfig(random),
+                new ConsensusConfig(random.nextInt(30, 400), 1 << 20, 4 << 10, random.nextInt(2 << 10, 32 << 10)),
+                drawStorageConfig(random),
+                drawLoadConfig(random));
+    }
+
+    private static CoordinatorConfig drawCoordinatorConfig(RandomGenerator random) {
+        return new CoordinatorConfig(
+                /* taskInterval= */ Duration.ofMillis(400),
+                /* nodeTimeout= */ Duration.ofMillis(random.nextInt(1500, 4000)),
+                /* replacementGracePeriod= */ Duration.ofMillis(random.nextInt(3000)),
+                /* maxIncomingReplicasPerNode= */ random.nextInt(1, 8),
+                /* tabletRemovalDelay= */ Duration.ofMillis(random.nextInt(3000)),
+                /* historyRetention= */ Duration.ofSeconds(random.nextInt(5, 60)),
+                /* publishFeedCapacity= */ random.nextBoolean() ? random.nextInt(50, 500) : 100_000);
+    }
+
+    private static StorageConfig drawStorageConfig(RandomGenerator random) {
+        int logFileBytes = (16 << 10) << random.nextInt(3);
+        var files = new FileConfig(
+                logFileBytes,
+                /* logCacheBytes= */ (long) logFileBytes * random.nextInt(1, 4),
+                /* sharedFileBytes= */ 16 << 10,
+                /* maxSharedSegmentBytes= */ random.nextInt(500, 4000),
+                /* maxOpenFileCount= */ random.nextInt(2, 16),
+                /* reclaimDelay= */ Duration.ofMillis(random.nextInt(500, 4000)));
+        int activeSegmentCount = random.nextInt(4, 16);
+        var compaction = new CompactionConfig(
+                activeSegmentCount,
+                /* idleSegmentCount= */ 3,
+                /* maxSegmentCount= */ 4 * activeSegmentCount,
+                /* idleDelay= */ Duration.ofSeconds(1),
+                /* maxFanIn= */ random.nextInt(4, 16),
+                /* maxMergeBytes= */ 1 << 20);
+        return new StorageConfig(
+                files,
+                compaction,
+                new RepairConfig(
+                        Duration.ofMillis(random.nextInt(200, 1500)),
+                        random.nextInt(512, 16 << 10),
+                        random.nextInt(2, 16)),
+                StorageConfig.DEFAULT.heartbeatInterval(),
+                /* checkpointInterval= */ Duration.ofMillis(random.nextInt(400, 3000)),
+                /* pendingCheckInterval= */ Duration.ofMillis(random.nextInt(500, 3000)),
+                /* scrubInterval= */ Duration.ofSeconds(random.nextInt(5, 30)));
+    }
+
+    private static LoadConfig drawLoadConfig(RandomGenerator random) {
+        LoadConfig defaults = LoadConfig.forMachine(random.nextBoolean() ? 256 << 10 : 64 << 20, 2);
+        var pipeline = new PipelineConfig(
+                /* chunkBytes= */ 256 << random.nextInt(5),
+                /* memoryBudgetBytes= */ 16 << 20,
+                defaults.pipeline().admissionTimeout(),
+                defaults.pipeline().stallTimeout(),
+                defaults.pipeline().maxInputBytes());
+        return new LoadConfig(defaults.transaction(), pipeline, defaults.push());
+    }
+}

@@ -1,0 +1,96 @@
+package io.cinder.simulation.cluster;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.transport.Address;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/// The processes of one seed: coordinators, nodes, and an administrator's client that only network faults affect.
+public final class SimulatedCluster {
+    private final Simulation simulation;
+    private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final SimulatedProcess clientProcess;
+    private final CoordinatorClient coordinatorClient;
+
+    public SimulatedCluster(Simulation simulation) {
+        this.simulation = simulation;
+        ClusterSettings settings = ClusterSettings.drawSettings(simulation.getRandom());
+        var addressesByName = new LinkedHashMap<String, Address>();
+        for (int number = 1; number <= settings.coordinatorCount(); number++) {
+            SimulatedProcess process = simulation.addProcess("coordinator-" + number);
+            addressesByName.put(process.getName(), process.getAddress());
+            coordinators.add(new SimulatedCoordinator(process, settings, addressesByName));
+        }
+        List<Address> addresses = List.copyOf(addressesByName.values());
+        for (int number = 1; number <= settings.nodeCount(); number++) {
+            nodes.add(new SimulatedNode(
+                    simulation.addProcess("node-" + number),
+                    settings,
+                    addresses,
+                    "rack-" + number % settings.rackCount()));
+        }
+        clientProcess = simulation.addProcess("client");
+        coordinatorClient =
+                new RetryingCoordinatorClient(clientProcess.getEnvironment(), clientProcess.getRpc(), addresses);
+    }
+
+    /// Starts all processes, and runs the simulation until every node is ready.
+    public void start() {
+        getServers().forEach(SimulatedServer::restart);
+        simulation.runUntil(
+                () -> nodes.stream().allMatch(node -> node.findServices().isPresent()));
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public List<SimulatedCoordinator> getCoordinators() {
+        return coordinators;
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return nodes;
+    }
+
+    public List<SimulatedServer> getServers() {
+        return Stream.<SimulatedServer>concat(coordinators.stream(), nodes.stream())
+                .toList();
+    }
+
+    public SimulatedNode getNode(NodeId nodeId) {
+        return nodes.stream()
+                .filter(node -> node.getId().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public CoordinatorClient getCoordinatorClient() {
+        return coordinatorClient;
+    }
+
+    /// Returns the event loop of the clients, which never stops or pauses.
+    public Scheduler getClientScheduler() {
+        return clientProcess.getEnvironment().scheduler();
+    }
+
+    public <T> T drawElement(List<T> elements) {
+        return elements.get(simulation.getRandom().nextInt(elements.size()));
+    }
+
+    /// Returns a duration up to `maxMillis`. Short ones are far more likely than under a uniform distribution.
+    public Duration drawDuration(int maxMillis) {
+        double fraction = simulation.getRandom().nextDouble();
+        return Duration.ofNanos((long) (fraction * fraction * TimeUnit.MILLISECONDS.toNanos(maxMillis)));
+    }
+}

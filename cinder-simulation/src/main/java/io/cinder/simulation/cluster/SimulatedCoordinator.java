@@ -1,0 +1,78 @@
+package io.cinder.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.cinder.coordinator.Coordinator;
+import io.cinder.coordinator.consensus.GroupSettings;
+import io.cinder.coordinator.consensus.RaftReplicatedLog;
+import io.cinder.coordinator.store.InMemoryStore;
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.transport.Address;
+import io.cinder.testkit.SimulatedProcess;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The real state machine and consensus of one coordinator, over an in-memory store.
+public final class SimulatedCoordinator extends SimulatedServer {
+    private record Services(KeyValueStore store, RaftReplicatedLog log, PrometheusRegistry registry) {}
+
+    private final ClusterSettings settings;
+    private final Map<String, Address> addressesByName;
+    private @Nullable Services services;
+
+    SimulatedCoordinator(SimulatedProcess process, ClusterSettings settings, Map<String, Address> addressesByName) {
+        super(process);
+        this.settings = settings;
+        this.addressesByName = addressesByName;
+    }
+
+    public boolean isLeader() {
+        return getProcess().isRunning() && services != null && services.log().isLeader();
+    }
+
+    public long readGauge(String name) {
+        var gauge = (GaugeSnapshot)
+                requireNonNull(services).registry().scrape(name::equals).get(0);
+        return (long) gauge.getDataPoints().getFirst().getValue();
+    }
+
+    /// Returns a hash of the whole replicated state.
+    public HashCode hashStore() {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (KeyValueStore.Keyspace keyspace : KeyValueStore.Keyspace.values()) {
+            requireNonNull(services).store().scanRange(keyspace, new byte[0], new byte[] {-1}, (key, value) -> {
+                hasher.putBytes(key).putBytes(value);
+                return true;
+            });
+        }
+        return hasher.hash();
+    }
+
+    @Override
+    void startServices() {
+        SimulatedProcess process = getProcess();
+        Environment environment = process.getEnvironment();
+        var registry = new PrometheusRegistry();
+        var store = new InMemoryStore(environment.disk());
+        var coordinator = new Coordinator(
+                environment, process.getRpc(), store, settings.coordinator(), process.getName(), registry);
+        var log = new RaftReplicatedLog(
+                environment,
+                process.getRpc(),
+                store,
+                coordinator.getStateMachine(),
+                new GroupSettings(process.getName(), addressesByName),
+                settings.consensus(),
+                registry);
+        coordinator.start(log);
+        log.start();
+        services = new Services(store, log, registry);
+        exitWhenTerminated(log.getTermination());
+    }
+}

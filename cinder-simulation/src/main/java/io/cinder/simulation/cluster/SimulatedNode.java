@@ -1,0 +1,96 @@
+package io.cinder.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.load.Loader;
+import io.cinder.load.push.PushService;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.metadata.CachingMetadataClient;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.transport.Address;
+import io.cinder.storage.NodeRegistration;
+import io.cinder.storage.StorageService;
+import io.cinder.testkit.SimulatedProcess;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// The real storage engine and load path of one node.
+public final class SimulatedNode extends SimulatedServer {
+    private static final int HTTP_PORT = 8040;
+
+    /// The services of one run of the process.
+    public record Services(NodeContext context, StorageService storage, PushService pushes) {}
+
+    private final ClusterSettings settings;
+    private final List<Address> coordinatorAddresses;
+    private final String rack;
+    private @Nullable Services services;
+
+    SimulatedNode(SimulatedProcess process, ClusterSettings settings, List<Address> coordinatorAddresses, String rack) {
+        super(process);
+        this.settings = settings;
+        this.coordinatorAddresses = coordinatorAddresses;
+        this.rack = rack;
+    }
+
+    /// Returns the services if the process runs and has become ready. It may be paused.
+    public Optional<Services> findServices() {
+        return Optional.ofNullable(services)
+                .filter(started -> getProcess().isRunning()
+                        && started.context().environment().equals(getProcess().getEnvironment()));
+    }
+
+    /// Runs a client's request on the node's event loop. The result never completes if the process ends first.
+    public <T> CompletableFuture<T> submitRequest(Function<Services, CompletableFuture<T>> request) {
+        return findServices()
+                .map(ready ->
+                        Futures.callOnEventLoop(ready.context().environment().scheduler(), () -> request.apply(ready)))
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new CinderException(ErrorCode.UNREACHABLE, this + " is not ready")));
+    }
+
+    NodeId getId() {
+        return requireNonNull(services, "The node has never been ready")
+                .context()
+                .incarnation()
+                .nodeId();
+    }
+
+    @Override
+    void startServices() {
+        SimulatedProcess process = getProcess();
+        Environment environment = process.getEnvironment();
+        var coordinator = new RetryingCoordinatorClient(environment, process.getRpc(), coordinatorAddresses);
+        var metadata = new CachingMetadataClient(environment.scheduler(), coordinator);
+        Futures.addCallback(
+                NodeRegistration.registerNode(
+                                environment,
+                                process.getRpc(),
+                                coordinator,
+                                metadata,
+                                process.getName(),
+                                HTTP_PORT,
+                                rack)
+                        .thenCompose(this::startRegisteredNode),
+                environment.scheduler(),
+                started -> services = started,
+                this::exitProcess);
+    }
+
+    private CompletableFuture<Services> startRegisteredNode(NodeContext context) {
+        var registry = new PrometheusRegistry();
+        var storage = new StorageService(context, settings.storage(), registry);
+        var pushes = new PushService(new Loader(context, settings.load(), registry), registry);
+        exitWhenTerminated(storage.getTermination());
+        return storage.start().thenApply(_ -> new Services(context, storage, pushes));
+    }
+}

@@ -1,0 +1,61 @@
+package io.cinder.simulation.defect;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Map;
+import java.util.Optional;
+
+/// A deliberate bug. It exists only as a patch that is applied while classes load, so no release can contain it.
+public enum Defect {
+    /// The coordinator never finds a committed label.
+    NO_LABEL_CHECK,
+    /// Loader and coordinator take one replica for a majority.
+    COMMIT_ON_ONE_ACKNOWLEDGEMENT,
+    /// A replica answers for every version that it has heard of, whether or not it holds it.
+    READ_ACROSS_GAP,
+    /// The segment log acknowledges without a sync.
+    NO_FSYNC;
+
+    /// Returns the patched class file, or nothing if this defect does not change the class.
+    ///
+    /// @param className the binary name, with dots
+    Optional<byte[]> patchClass(String className, byte[] classFile) {
+        return Optional.ofNullable(getPatchesByClassName().get(className)).map(patch -> patch.applyTo(classFile));
+    }
+
+    private Map<String, ClassPatch> getPatchesByClassName() {
+        return switch (this) {
+            case NO_LABEL_CHECK ->
+                Map.of(
+                        "io.cinder.coordinator.label.LabelTable",
+                        ClassPatch.replaceResult("findLoad", Defect::loadEmptyOptional));
+            case COMMIT_ON_ONE_ACKNOWLEDGEMENT -> {
+                ClassPatch patch = ClassPatch.replaceResult("getMajorityCount", CodeBuilder::iconst_1);
+                yield Map.of(
+                        "io.cinder.protocol.metadata.TabletDescriptor",
+                        patch,
+                        "io.cinder.coordinator.placement.TabletPlacement",
+                        patch);
+            }
+            case READ_ACROSS_GAP -> {
+                ClassPatch patch = ClassPatch.replaceCalls(
+                        "getContiguousVersion",
+                        (code, call) ->
+                                code.invokevirtual(call.owner().asSymbol(), "getPublishedVersion", call.typeSymbol()));
+                yield Map.of(
+                        "io.cinder.storage.replica.SnapshotReader",
+                        patch,
+                        "io.cinder.storage.replica.PinnedSnapshot",
+                        patch);
+            }
+            case NO_FSYNC ->
+                Map.of("io.cinder.storage.log.SegmentLog", ClassPatch.replaceCalls("sync", (code, _) -> code.pop()));
+        };
+    }
+
+    private static void loadEmptyOptional(CodeBuilder code) {
+        ClassDesc optional = ClassDesc.of(Optional.class.getName());
+        code.invokestatic(optional, "empty", MethodTypeDesc.of(optional));
+    }
+}

@@ -1,0 +1,24 @@
+package io.cinder.simulation.fault;
+
+/// The faults of a run. Each seed enables a random subset, so that rare combinations get long runs of their own.
+enum FaultKind {
+    MESSAGE_LOSS,
+    MESSAGE_DUPLICATION,
+    MESSAGE_DELAY,
+    /// Copies of some frames arrive seconds later, possibly at a later run of their destination.
+    LATE_DUPLICATES,
+    SLOW_PROCESS,
+    ONE_WAY_PARTITION,
+    PARTITION,
+    PAUSE,
+    KILL,
+    POWER_LOSS,
+    CRASH_DURING_WRITE,
+    CLUSTER_POWER_LOSS,
+    OLD_DISK,
+    EMPTY_DISK,
+    FULL_DISK,
+    DISK_ERRORS,
+    BIT_FLIP,
+    CLOCK_JUMP
+}

@@ -1,0 +1,48 @@
+package io.cinder.simulation.workload;
+
+import io.cinder.core.id.Label;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import java.time.LocalDate;
+import java.util.List;
+
+/// The body of a push. Every value follows from the payload's ID and the row's index, so a reader can verify it.
+///
+/// @param id two consecutive IDs share a label, and therefore conflict
+record Payload(long id, int rowCount) {
+    static final int DAY_COUNT = 3;
+    static final List<Column> COLUMNS = List.of(
+            new Column(0, "payload_id", DataType.BIGINT, false),
+            new Column(1, "row_index", DataType.BIGINT, false),
+            new Column(2, "sold_on", DataType.DATE, false),
+            new Column(3, "sku", DataType.ofVarchar(16), false));
+
+    record Row(long payloadId, int rowIndex, LocalDate soldOn, String sku) {}
+
+    Label getLabel() {
+        return new Label("batch-" + id / 2);
+    }
+
+    long getConflictingId() {
+        return id ^ 1;
+    }
+
+    /// A payload touches from one to all of the days, and so of the partitions.
+    int getDayIndex(int rowIndex) {
+        long touchedDayCount = 1 + id / DAY_COUNT % DAY_COUNT;
+        return (int) ((id + rowIndex % touchedDayCount) % DAY_COUNT);
+    }
+
+    Row createRow(int rowIndex) {
+        return new Row(id, rowIndex, LocalDate.ofEpochDay(getDayIndex(rowIndex)), "sku-" + (id * 7 + rowIndex) % 50);
+    }
+
+    String formatCsv(int fromRowIndex, int toRowIndex) {
+        var text = new StringBuilder();
+        for (int rowIndex = fromRowIndex; rowIndex < toRowIndex; rowIndex++) {
+            Row row = createRow(rowIndex);
+            text.append(id + "," + rowIndex + "," + row.soldOn() + "," + row.sku() + "\n");
+        }
+        return text.toString();
+    }
+}

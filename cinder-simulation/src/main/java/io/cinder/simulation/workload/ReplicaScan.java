@@ -1,0 +1,90 @@
+package io.cinder.simulation.workload;
+
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.schema.Column;
+import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentSelection;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/// Reads all rows of one replica at one version, through the interface that queries use.
+final class ReplicaScan {
+    private ReplicaScan() {}
+
+    /// Runs on the node's event loop.
+    ///
+    /// @param delay how long the snapshot stays open before it is read, while compaction may replace its segments
+    static CompletableFuture<List<Payload.Row>> scanReplica(
+            SimulatedNode.Services node, TabletId tabletId, long version, Duration delay) {
+        Environment environment = node.context().environment();
+        return node.storage()
+                .getReplicaReader()
+                .openSnapshot(tabletId, version, TableRead.STEP_TIMEOUT)
+                .thenCompose(snapshot -> {
+                    var delayElapsed = new CompletableFuture<Void>();
+                    environment.scheduler().schedule(delay, () -> delayElapsed.complete(null));
+                    return delayElapsed.thenCompose(
+                            _ -> environment.workers().submit(WorkClass.QUERY, () -> readRows(snapshot)));
+                });
+    }
+
+    private static List<Payload.Row> readRows(TabletSnapshot snapshot) {
+        try (snapshot) {
+            var rows = new ArrayList<Payload.Row>();
+            for (SegmentSelection selection : snapshot.openSegments()) {
+                try {
+                    IntStream.range(0, selection.segment().getRowGroupCount())
+                            .forEach(rowGroupIndex -> readRowGroup(selection, rowGroupIndex, rows));
+                } catch (CinderException failure) {
+                    if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                        snapshot.reportCorruption(selection);
+                    }
+                    throw failure;
+                }
+            }
+            return rows;
+        }
+    }
+
+    private static void readRowGroup(SegmentSelection selection, int rowGroupIndex, List<Payload.Row> rows) {
+        Segment segment = selection.segment();
+        long[] versions = readLongs(segment, rowGroupIndex, Segment.VERSION_COLUMN);
+        long[] payloadIds = readLongs(segment, rowGroupIndex, Payload.COLUMNS.get(0));
+        long[] rowIndexes = readLongs(segment, rowGroupIndex, Payload.COLUMNS.get(1));
+        long[] days = readLongs(segment, rowGroupIndex, Payload.COLUMNS.get(2));
+        ColumnVector skus = readColumn(segment, rowGroupIndex, Payload.COLUMNS.get(3));
+        for (int index = 0; index < segment.getRowCount(rowGroupIndex); index++) {
+            if (selection.versions().contains(versions[index])) {
+                rows.add(new Payload.Row(
+                        payloadIds[index],
+                        Math.toIntExact(rowIndexes[index]),
+                        LocalDate.ofEpochDay(days[index]),
+                        String.valueOf(skus.getObject(index))));
+            }
+        }
+    }
+
+    private static long[] readLongs(Segment segment, int rowGroupIndex, Column column) {
+        return ((LongVector) readColumn(segment, rowGroupIndex, column)).getValues();
+    }
+
+    private static ColumnVector readColumn(Segment segment, int rowGroupIndex, Column column) {
+        ColumnChunk chunk = segment.readChunk(rowGroupIndex, column);
+        ColumnVector vector = ColumnVector.create(column.type(), chunk.getRowCount());
+        chunk.decodeBlocks(0, chunk.getBlockCount(), vector);
+        return vector;
+    }
+}

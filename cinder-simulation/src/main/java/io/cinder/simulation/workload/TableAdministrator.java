@@ -1,0 +1,122 @@
+package io.cinder.simulation.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.id.TableId;
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.ddl.DdlCommand;
+import io.cinder.protocol.ddl.DropDatabase;
+import io.cinder.protocol.ddl.DropPartition;
+import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/// Issues the DDL of a run. One table is never altered, so that its checks are exact. The other is truncated, loses
+/// partitions, and is replaced by a new one.
+final class TableAdministrator {
+    static final int REPLICA_COUNT = 3;
+
+    /// Longer than any run, so that the outcome of every statement becomes known.
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+
+    record Table(TableId id, boolean partitioned, TableModel model) {}
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final List<Table> tables = new ArrayList<>();
+    private int createdTableCount;
+
+    TableAdministrator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.random = cluster.getSimulation().getRandom();
+    }
+
+    /// Returns the unaltered table, then the altered one.
+    List<Table> getTables() {
+        return tables;
+    }
+
+    CompletableFuture<?> createDatabase() {
+        return call(new CreateDatabase(createRequestId(), Workload.DATABASE, false))
+                .thenCompose(_ -> createTable().thenAccept(tables::add))
+                .thenCompose(_ -> createTable().thenAccept(tables::add));
+    }
+
+    CompletableFuture<?> dropDatabase() {
+        tables.forEach(table -> table.model().recordDropRequest());
+        return call(new DropDatabase(createRequestId(), Workload.DATABASE, false, false));
+    }
+
+    CompletableFuture<?> runRandomStatement() {
+        Table table = tables.getLast();
+        String name = table.model().getName();
+        int choice = random.nextInt(4);
+        if (choice == 0) {
+            table.model().recordDropRequest();
+            return call(new DropTable(createRequestId(), Workload.DATABASE, name, false, false))
+                    .thenCompose(_ -> createTable())
+                    .thenAccept(replacement -> tables.set(tables.size() - 1, replacement));
+        }
+        if (choice == 1 || !table.partitioned()) {
+            return removeRows(
+                    table, _ -> true, new TruncateTable(createRequestId(), Workload.DATABASE, name, List.of(), false));
+        }
+        int droppedDayIndex = random.nextInt(Payload.DAY_COUNT);
+        long partitionKey = TimeUnit.DAYS.toMicros(droppedDayIndex);
+        return removeRows(
+                table,
+                dayIndex -> dayIndex == droppedDayIndex,
+                new DropPartition(createRequestId(), Workload.DATABASE, name, partitionKey, true, false));
+    }
+
+    private CompletableFuture<?> removeRows(Table table, IntPredicate removesDay, DdlCommand command) {
+        TableModel.Removal removal = table.model().startRemoval(removesDay);
+        return call(command).thenRun(() -> table.model().finishRemoval(removal));
+    }
+
+    private CompletableFuture<Table> createTable() {
+        String name = "sales_" + ++createdTableCount;
+        boolean partitioned = random.nextBoolean();
+        var schema = new TableSchema(
+                1,
+                Payload.COLUMNS,
+                List.of(3, 1),
+                List.of(0, 1),
+                random.nextInt(1, partitioned ? 3 : 5),
+                partitioned ? new Partitioning(2, PartitionUnit.DAY) : null);
+        return call(new CreateTable(
+                        createRequestId(),
+                        Workload.DATABASE,
+                        new TableDefinition(name, schema, REPLICA_COUNT, Map.of()),
+                        false))
+                .thenCompose(_ -> call(new ReadSnapshot(0, 0, List.of())))
+                .thenApply(snapshot -> requireNonNull(snapshot.catalog())
+                        .findTable(Workload.DATABASE, name)
+                        .orElseThrow())
+                .thenApply(descriptor -> new Table(descriptor.id(), partitioned, new TableModel(name)));
+    }
+
+    private <R> CompletableFuture<R> call(LeaderRequest<R> request) {
+        return cluster.getCoordinatorClient().call(request, TIMEOUT);
+    }
+
+    private UUID createRequestId() {
+        return new UUID(random.nextLong(), random.nextLong());
+    }
+}

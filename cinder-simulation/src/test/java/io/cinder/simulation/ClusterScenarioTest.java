@@ -1,0 +1,37 @@
+package io.cinder.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ClusterScenarioTest {
+    static final int SEED_COUNT = 60;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, SEED_COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsPromisesUnderFaults(long seed) {
+        ClusterScenario.Summary summary = ClusterScenario.runSeed(seed);
+        assertThat(summary.faultCount()).isPositive();
+        assertThat(summary.labelCount()).isPositive();
+        assertThat(summary.answeredReadCount()).isPositive();
+    }
+
+    @Test
+    void replaysWholeClusterIdenticallyFromSeed() {
+        List<ClusterScenario.Summary> summaries = runFirstSeeds();
+        assertThat(runFirstSeeds()).isEqualTo(summaries);
+        assertThat(summaries).extracting(ClusterScenario.Summary::traceHash).doesNotHaveDuplicates();
+    }
+
+    private static List<ClusterScenario.Summary> runFirstSeeds() {
+        return listSeeds().limit(5).mapToObj(ClusterScenario::runSeed).toList();
+    }
+}

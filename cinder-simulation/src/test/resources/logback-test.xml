@@ -1,0 +1,4 @@
+<configuration>
+  <!-- Faults are expected here. bin/simulate replays a seed with its logs. -->
+  <root level="OFF"/>
+</configuration>
