@@ -6,6 +6,8 @@ import io.cinder.coordinator.catalog.SnapshotReader;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.ddl.CatalogCommands;
+import io.cinder.coordinator.fileload.FileLoadCommands;
+import io.cinder.coordinator.fileload.FileLoadJobs;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.CommandProcessor;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -43,7 +45,8 @@ record ClusterState(
         OpenTransactions transactions,
         TransactionHistory history,
         TransactionReaper reaper,
-        TabletRemover tabletRemover) {
+        TabletRemover tabletRemover,
+        FileLoadJobs fileLoads) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
         var processor = new CommandProcessor(keyValueStore);
@@ -69,7 +72,12 @@ record ClusterState(
         handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
 
         new CatalogCommands(catalog, tablets, allocator).registerHandlers(handlers);
-        new TransactionCommands(nodes, catalog, allocator, labels, transactions).registerHandlers(handlers);
+        var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions);
+        transactionCommands.registerHandlers(handlers);
+        var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets);
+        reaper.addLoaderExemption(fileLoads::isRunning);
+        new FileLoadCommands(store, catalog, allocator, transactionCommands, committer, fileLoads)
+                .registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new UserRegistry(store).registerHandlers(handlers);
@@ -89,6 +97,7 @@ record ClusterState(
                 transactions,
                 history,
                 reaper,
-                tabletRemover);
+                tabletRemover,
+                fileLoads);
     }
 }

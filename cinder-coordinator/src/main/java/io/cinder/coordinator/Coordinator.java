@@ -144,7 +144,8 @@ public final class Coordinator {
                 leaderTerm = null;
             }
             if (leader) {
-                leaderTerm = new LeaderTerm(environment, config, requireNonNull(log, "start was not called"), state);
+                leaderTerm =
+                        new LeaderTerm(environment, rpc, config, requireNonNull(log, "start was not called"), state);
                 leaderTerm.startTasks();
             }
         }

@@ -3,6 +3,8 @@ package io.cinder.coordinator;
 import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.ddl.PartitionExpirer;
+import io.cinder.coordinator.fileload.FileLoadScheduler;
 import io.cinder.coordinator.label.LabelSweeper;
 import io.cinder.coordinator.machine.CommandBatcher;
 import io.cinder.coordinator.machine.LeaderTask;
@@ -18,6 +20,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.rpc.Rpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -34,14 +37,17 @@ final class LeaderTerm {
     private final ClusterState state;
     private final CommandBatcher batcher;
     private final HeartbeatTracker heartbeats;
+    private final FileLoadScheduler fileLoadScheduler;
     private boolean ended;
 
-    LeaderTerm(Environment environment, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
+    LeaderTerm(Environment environment, Rpc rpc, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
         this.environment = environment;
         this.config = config;
         this.state = state;
         this.batcher = new CommandBatcher(environment, log, state.processor());
         this.heartbeats = new HeartbeatTracker(state.nodes());
+        this.fileLoadScheduler =
+                new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
     }
 
     void startTasks() {
@@ -49,6 +55,8 @@ final class LeaderTerm {
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
                 state.reaper(),
+                fileLoadScheduler,
+                new PartitionExpirer(environment, state.catalog(), state.fileLoads()::isLoadingTable),
                 new BindingReleaser(state.bindingRecords(), state.tablets(), heartbeats),
                 new DeadReplicaReplacer(
                         state.nodes(),
@@ -72,6 +80,7 @@ final class LeaderTerm {
 
     void stopTasks() {
         ended = true;
+        fileLoadScheduler.stop();
     }
 
     CommandBatcher getBatcher() {

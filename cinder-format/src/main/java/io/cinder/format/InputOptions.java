@@ -46,6 +46,13 @@ public record InputOptions(
         return new InputOptionsParser(new OptionReader(options), dialect).parseOptions();
     }
 
+    /// Returns the lower-case names that [#parse] ignores.
+    public static List<String> findUnknownNames(Map<String, String> options) {
+        var reader = new OptionReader(options);
+        new InputOptionsParser(reader, InputDialect.NATIVE).parseOptions();
+        return reader.findUnreadNames();
+    }
+
     /// Returns whether the input must pass through an [InputDecoder].
     public boolean needsDecoding() {
         return compression != Compression.NONE || !encoding.equals(UTF_8);

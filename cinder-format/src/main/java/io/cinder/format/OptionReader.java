@@ -10,15 +10,19 @@ import io.cinder.format.value.Excerpts;
 import java.io.ByteArrayOutputStream;
 import java.time.DateTimeException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Typed access to options by case-insensitive name. Where several names are given, they are synonyms.
 final class OptionReader {
@@ -30,6 +34,7 @@ final class OptionReader {
             Pattern.compile("\\\\[xX](\\p{XDigit}{2})|\\\\[tnr\\\\]|.", Pattern.DOTALL);
 
     private final Map<String, String> valuesByName = new HashMap<>();
+    private final Set<String> readNames = new HashSet<>();
 
     OptionReader(Map<String, String> options) {
         options.forEach((name, value) -> valuesByName.put(name.toLowerCase(Locale.ROOT), value));
@@ -39,7 +44,7 @@ final class OptionReader {
     <T> Optional<T> parseOption(Function<String, T> parser, String expected, String... names) {
         T result = null;
         for (String name : names) {
-            String text = valuesByName.get(name);
+            String text = readValue(name);
             if (text == null) {
                 continue;
             }
@@ -62,7 +67,7 @@ final class OptionReader {
 
     /// Returns the value without surrounding spaces, unless it is absent or blank.
     Optional<String> findText(String name) {
-        return Optional.ofNullable(valuesByName.get(name)).map(String::strip).filter(text -> !text.isEmpty());
+        return Optional.ofNullable(readValue(name)).map(String::strip).filter(text -> !text.isEmpty());
     }
 
     Optional<Boolean> findFlag(String name) {
@@ -99,6 +104,18 @@ final class OptionReader {
                         },
                         "one ASCII character",
                         name));
+    }
+
+    List<String> findUnreadNames() {
+        return valuesByName.keySet().stream()
+                .filter(name -> !readNames.contains(name))
+                .sorted()
+                .toList();
+    }
+
+    private @Nullable String readValue(String name) {
+        readNames.add(name);
+        return valuesByName.get(name);
     }
 
     static void checkOption(boolean valid, String message) {

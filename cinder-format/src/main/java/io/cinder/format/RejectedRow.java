@@ -14,7 +14,12 @@ public record RejectedRow(
     }
 
     public String formatMessage() {
-        return "line " + line + (column == null ? "" : ", column " + column)
-                + (value == null ? "" : ", value '" + value + "'") + ": " + cause;
+        return "line " + line + formatDetail();
+    }
+
+    /// Returns the part of the message that follows the line.
+    public String formatDetail() {
+        return (column == null ? "" : ", column " + column) + (value == null ? "" : ", value '" + value + "'") + ": "
+                + cause;
     }
 }

@@ -1,15 +1,17 @@
 package io.cinder.server;
 
-import io.cinder.server.sql.NodeExecutor;
-import io.cinder.sql.statement.NodeStatement;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.Loader;
+import io.cinder.load.file.FileSource;
+import io.cinder.load.file.FileTaskConfig;
+import io.cinder.load.file.FileTaskRunner;
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.server.config.NodeOptions;
+import io.cinder.server.fileload.FileLoadExecutor;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
 import io.cinder.server.mysql.MysqlServer;
@@ -17,6 +19,7 @@ import io.cinder.server.push.PushRoutes;
 import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
 import io.cinder.server.sql.InformationSchema;
+import io.cinder.server.sql.NodeExecutor;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.SessionExecutor;
 import io.cinder.server.sql.ShowExecutor;
@@ -25,6 +28,8 @@ import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
 import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.DdlParser;
+import io.cinder.sql.statement.FileLoadParser;
+import io.cinder.sql.statement.NodeStatement;
 import io.cinder.sql.statement.QueryStatement;
 import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
@@ -49,11 +54,13 @@ public final class NodeServer {
     private final NodeContext node;
     private final StorageService storage;
     private final Loader loader;
+    private final FileSource.Factory fileSources;
     private final DistributedQueryEngine engine;
 
     private NodeServer(ServerProcess process, NodeOptions options) {
         this.process = process;
         this.options = options;
+        fileSources = FileSource.createFactory(options.importDirectory);
         Runtime machine = Runtime.getRuntime();
         LoadConfig loadConfig = LoadConfig.forMachine(machine.maxMemory(), machine.availableProcessors());
         node = process.callOnEventLoop(() -> registerNode(process, options));
@@ -85,6 +92,12 @@ public final class NodeServer {
         process.haltOnCompletion(storage.getTermination());
         process.callOnEventLoop(storage::start);
         process.callOnStop(storage::stop);
+        var fileTaskConfig = FileTaskConfig.forMachine(
+                Runtime.getRuntime().maxMemory(),
+                process.environment.workers(),
+                loader.config().pipeline());
+        process.createOnEventLoop(
+                () -> new FileTaskRunner(node, fileTaskConfig, fileSources, storage.getPieceMerger()));
         StatementService statements = createStatementService();
         registerRoutes(process.router, statements);
         // The client ports open last: every client retries a refused connection, but some drop a batch on HTTP 503.
@@ -105,6 +118,8 @@ public final class NodeServer {
         statements.registerFamily(QueryStatement::parseStatement, queries);
         statements.registerFamily(
                 SessionParser::parseStatement, new SessionExecutor(statements.getSessions(), queries));
+        statements.registerFamily(
+                FileLoadParser::parseStatement, new FileLoadExecutor(loader.transactions(), fileSources));
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());

@@ -5,6 +5,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.fileload.FetchPiece;
+import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.replica.AnnounceMerge;
 import io.cinder.protocol.replica.FetchPendingSegments;
@@ -29,6 +31,8 @@ import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaReader;
 import io.cinder.storage.replica.SnapshotReader;
+import io.cinder.storage.staging.PieceMerger;
+import io.cinder.storage.staging.StagingStore;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,6 +56,7 @@ public final class StorageService {
     private final HeartbeatSender heartbeats;
     private final SnapshotReader reader;
     private final StorageMetrics metrics;
+    private final PieceMerger pieceMerger;
     private final CompletableFuture<CinderException> termination = new CompletableFuture<>();
     private Cancellable maintenanceTimer = () -> {};
     private volatile boolean ready;
@@ -90,6 +95,11 @@ public final class StorageService {
                 mergeExchange.fetchMerge(announcement);
             }
         });
+
+        var staging = new StagingStore(context, storage);
+        pieceMerger = new PieceMerger(context, storage, peers, checkpointer, mergers);
+        registerHandler(StagePieces.class, staging::stagePieces);
+        registerHandler(FetchPiece.class, staging::fetchPiece);
     }
 
     /// Recovers the disk and reads the node's assignments. The result completes when the node serves requests.
@@ -116,6 +126,10 @@ public final class StorageService {
     /// Any thread may call this.
     public boolean isReady() {
         return ready;
+    }
+
+    public PieceMerger getPieceMerger() {
+        return pieceMerger;
     }
 
     /// Returns the reader. Until the node is ready, reads wait.

@@ -12,6 +12,7 @@ import io.cinder.client.ClientConfig;
 import io.cinder.client.ClientException;
 import io.cinder.client.Push;
 import io.cinder.client.PushResult;
+import io.cinder.load.file.FileOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +116,7 @@ public final class LoadCommand extends BaseCommand {
 
     private FileReport loadFile(CinderClient client, String database, String table, Path path) {
         var file = new LoadFile(path);
-        Map<String, String> fileOptions = file.inferOptions();
+        Map<String, String> fileOptions = FileOptions.inferOptions(path.toString());
         fileOptions.putAll(options);
         try {
             Push push = Push.ofFile(database, table, label != null ? label : file.deriveLabel(table), path);

@@ -25,16 +25,24 @@ public final class PartitionState {
             return new Stored(id, tableId, key, firstTabletId, tabletCount, logIndex, dropped, dropLogTimeMillis);
         }
 
+        Stored markActive() {
+            return new Stored(id, tableId, key, firstTabletId, tabletCount, layoutIndex, false, 0);
+        }
+
         Stored markDropped(long logTimeMillis) {
             return new Stored(id, tableId, key, firstTabletId, tabletCount, layoutIndex, true, logTimeMillis);
         }
     }
+
+    /// A staged partition is stored as a dropped one whose removal is never due.
+    static final long STAGED_DROP_TIME_MILLIS = Long.MAX_VALUE;
 
     private final TableState table;
     private final List<TabletState> tablets;
     private final long[] tabletVersions;
     private Stored stored;
     private long lastCommitIndex;
+    private long rowCount;
 
     PartitionState(TableState table, Stored stored, List<TabletPlacement> placements) {
         this.table = table;
@@ -67,6 +75,15 @@ public final class PartitionState {
         return stored.dropped();
     }
 
+    /// Returns whether an overwrite is filling the partition, which joins its table in that overwrite's commit.
+    public boolean isStaged() {
+        return stored.dropped() && stored.dropLogTimeMillis() == STAGED_DROP_TIME_MILLIS;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
     public long getDropLogTimeMillis() {
         return stored.dropLogTimeMillis();
     }
@@ -88,7 +105,7 @@ public final class PartitionState {
         this.stored = stored;
     }
 
-    long getLastCommitIndex() {
+    public long getLastCommitIndex() {
         return lastCommitIndex;
     }
 
@@ -103,6 +120,10 @@ public final class PartitionState {
 
     long[] copyTabletVersions() {
         return tabletVersions.clone();
+    }
+
+    void addRows(long addedRowCount) {
+        rowCount += addedRowCount;
     }
 
     void raiseTabletVersion(int bucketIndex, long version, long commitIndex) {

@@ -80,7 +80,7 @@ public final class TabletDirectory {
     }
 
     /// Adds an empty partition whose tablet of each bucket is on the nodes in `nodeIdsByBucket`.
-    public PartitionState addPartition(TableState table, long key, List<List<NodeId>> nodeIdsByBucket) {
+    public PartitionState addPartition(TableState table, long key, List<List<NodeId>> nodeIdsByBucket, boolean staged) {
         var placements = new ArrayList<TabletPlacement>();
         for (List<NodeId> nodeIds : nodeIdsByBucket) {
             List<TabletPlacement.Holder> holders =
@@ -96,8 +96,8 @@ public final class TabletDirectory {
                 placements.getFirst().tabletId().value(),
                 placements.size(),
                 store.getLogIndex(),
-                false,
-                0);
+                staged,
+                staged ? PartitionState.STAGED_DROP_TIME_MILLIS : 0);
         var partition = new PartitionState(table, stored, placements);
         indexPartition(partition);
         recordLayoutChange(partition);
@@ -124,6 +124,22 @@ public final class TabletDirectory {
         table.removePartition(partition);
         indexDroppedPartition(partition);
         catalog.updateTable(table, table.getStored().countRemoval(store.getLogIndex()));
+    }
+
+    /// Makes a staged partition the one of its key, and drops the partition that it replaces.
+    public void activateStagedPartition(PartitionState partition) {
+        TableState table = partition.getTable();
+        table.findPartition(partition.getKey()).ifPresent(this::dropPartition);
+        droppedPartitions.remove(partition.getId());
+        droppedPartitionCounts.remove(table.getId());
+        partition.setStored(partition.getStored().markActive());
+        table.addPartition(partition);
+        recordLayoutChange(partition);
+    }
+
+    /// No query has seen a staged partition, so its removal is due at once.
+    public void discardStagedPartition(PartitionState partition) {
+        updatePartition(partition, partition.getStored().markDropped(Long.MIN_VALUE));
     }
 
     /// Takes a table out of the catalog, and drops its partitions.

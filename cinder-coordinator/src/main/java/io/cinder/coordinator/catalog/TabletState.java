@@ -54,7 +54,7 @@ public final class TabletState {
                         .toList());
     }
 
-    int getBucketIndex() {
+    public int getBucketIndex() {
         return bucketIndex;
     }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 /// are checkpointed only when binding records are released. So a tablet's stored version is the higher of its
 /// checkpoint and its newest binding record.
 public final class TabletVersions {
-    private record Checkpoint(long lastCommitIndex, long[] tabletVersions) {}
+    private record Checkpoint(long lastCommitIndex, long[] tabletVersions, long rowCount) {}
 
     private final StateStore store;
     private final CatalogState catalog;
@@ -30,8 +30,9 @@ public final class TabletVersions {
     }
 
     /// Gives `tablet` its next version. The caller stores it in a binding record, in the same command.
-    public long assignNextVersion(TabletState tablet) {
+    public long assignNextVersion(TabletState tablet, long rowCount) {
         PartitionState partition = tablet.getPartition();
+        partition.addRows(rowCount);
         partition.raiseTabletVersion(tablet.getBucketIndex(), tablet.getVersion() + 1, store.getLogIndex());
         partition.getTable().markChanged(partition);
         return tablet.getVersion();
@@ -57,7 +58,10 @@ public final class TabletVersions {
     }
 
     /// Restores a version from a binding record while the state is loaded. [#finishRestore] follows the last call.
-    public void restoreVersion(TabletState tablet, long version, long commitIndex) {
+    public void restoreVersion(TabletState tablet, long version, long commitIndex, long rowCount) {
+        if (version > tablet.getVersion()) {
+            tablet.getPartition().addRows(rowCount);
+        }
         tablet.getPartition().raiseTabletVersion(tablet.getBucketIndex(), version, commitIndex);
     }
 
@@ -73,8 +77,9 @@ public final class TabletVersions {
         checkpoints.findValue(partition.getId().value()).ifPresent(checkpoint -> {
             for (TabletState tablet : partition.getTablets()) {
                 restoreVersion(
-                        tablet, checkpoint.tabletVersions()[tablet.getBucketIndex()], checkpoint.lastCommitIndex());
+                        tablet, checkpoint.tabletVersions()[tablet.getBucketIndex()], checkpoint.lastCommitIndex(), 0);
             }
+            partition.addRows(checkpoint.rowCount());
         });
     }
 
@@ -86,7 +91,7 @@ public final class TabletVersions {
     }
 
     private static Checkpoint createCheckpoint(PartitionState partition) {
-        return new Checkpoint(partition.getLastCommitIndex(), partition.copyTabletVersions());
+        return new Checkpoint(partition.getLastCommitIndex(), partition.copyTabletVersions(), partition.getRowCount());
     }
 
     private static byte[] createEpochKey(PartitionState partition, int epoch) {

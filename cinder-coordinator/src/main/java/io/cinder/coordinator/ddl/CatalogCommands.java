@@ -6,10 +6,13 @@ import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.ddl.DropDatabase;
@@ -17,6 +20,7 @@ import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.rpc.Empty;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -25,6 +29,10 @@ import java.util.concurrent.TimeUnit;
 
 /// Applies DDL. Each command validates everything before its first change.
 public final class CatalogCommands {
+    /// Drops a partition that has outlived its table's `partition_ttl`.
+    @TypeId(505)
+    record ExpirePartition(TableId tableId, long partitionKey) implements Command<Empty> {}
+
     private final CatalogState catalog;
     private final TabletDirectory tablets;
     private final PartitionAllocator allocator;
@@ -42,6 +50,11 @@ public final class CatalogCommands {
         handlers.addDdlCommand(DropTable.class, this::dropTable);
         handlers.addDdlCommand(TruncateTable.class, this::truncateTable);
         handlers.addDdlCommand(DropPartition.class, this::dropPartition);
+        handlers.addInternalCommand(
+                ExpirePartition.class,
+                command -> catalog.findTable(command.tableId())
+                        .flatMap(table -> table.findPartition(command.partitionKey()))
+                        .ifPresent(tablets::dropPartition));
     }
 
     private void createDatabase(CreateDatabase command) {

@@ -3,6 +3,7 @@ package io.cinder.coordinator.ddl;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 
 /// The limits of the catalog. They are constants, because every coordinator must refuse the same commands.
@@ -29,6 +30,7 @@ final class CatalogLimits {
         checkRange("BUCKETS", definition.schema().bucketCount(), MAX_BUCKET_COUNT);
         checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);
         var _ = definition.findLabelRetention();
+        var _ = PartitionTtl.findIn(definition);
         checkObjectCount(catalog);
     }
 

@@ -77,7 +77,7 @@ public final class BindingRecords {
         var bindingsByNode = new LinkedHashMap<NodeId, List<VersionBinding>>();
         for (TabletManifest manifest : manifests) {
             TabletState tablet = tablets.findTablet(manifest.tabletId()).orElseThrow();
-            var binding = new VersionBinding(manifest, versions.assignNextVersion(tablet));
+            var binding = new VersionBinding(manifest, versions.assignNextVersion(tablet, manifest.rowCount()));
             bindings.add(binding);
             for (TabletPlacement.Holder holder : tablet.getPlacement().getHolders()) {
                 bindingsByNode
@@ -128,7 +128,11 @@ public final class BindingRecords {
         markRetained(record.sequenceNumber());
         for (VersionBinding binding : record.bindings()) {
             tablets.findTablet(binding.manifest().tabletId())
-                    .ifPresent(tablet -> versions.restoreVersion(tablet, binding.version(), record.commitIndex()));
+                    .ifPresent(tablet -> versions.restoreVersion(
+                            tablet,
+                            binding.version(),
+                            record.commitIndex(),
+                            binding.manifest().rowCount()));
         }
     }
 

@@ -53,8 +53,17 @@ public final class PartitionAllocator {
 
     /// Creates an empty partition. The command has called [#checkCapacity].
     public PartitionState createPartition(TableState table, long key) {
+        return addPartition(table, key, /* staged= */ false);
+    }
+
+    /// Like [#createPartition], but see [PartitionState#isStaged].
+    public PartitionState createStagedPartition(TableState table, long key) {
+        return addPartition(table, key, /* staged= */ true);
+    }
+
+    private PartitionState addPartition(TableState table, long key, boolean staged) {
         PartitionState partition = tablets.addPartition(
-                table, key, placeTablets(table.getDescriptor().definition()));
+                table, key, placeTablets(table.getDescriptor().definition()), staged);
         var assignmentsByNode = new TreeMap<NodeId, List<ReplicaAssignment>>();
         for (TabletState tablet : partition.getTablets()) {
             for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {

@@ -44,8 +44,8 @@ public final class LayoutCondition implements CommitCondition {
     private boolean isWritable(TabletId tabletId, TableId tableId) {
         return tablets.findTablet(tabletId)
                 .map(TabletState::getPartition)
-                .filter(partition ->
-                        !partition.isDropped() && partition.getTable().getId().equals(tableId))
+                .filter(partition -> (!partition.isDropped() || partition.isStaged())
+                        && partition.getTable().getId().equals(tableId))
                 .isPresent();
     }
 }

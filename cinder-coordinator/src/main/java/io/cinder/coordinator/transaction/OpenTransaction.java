@@ -12,7 +12,7 @@ public record OpenTransaction(
         BeginTransaction request,
         long beginEpochMillis,
         long deadlineLogTimeMillis) {
-    TransactionRecord toRecord(TransactionRecord.Status status) {
+    public TransactionRecord toRecord(TransactionRecord.Status status) {
         return new TransactionRecord(
                 id,
                 databaseId,

@@ -56,7 +56,7 @@ public final class TransactionCommands {
         handlers.addCommand(AbortTransaction.class, this::abortTransaction);
     }
 
-    private BeginTransaction.Response beginTransaction(BeginTransaction command) {
+    public BeginTransaction.Response beginTransaction(BeginTransaction command) {
         nodes.checkCurrent(command.loader());
         TableState table = getTable(command.tableId());
         DatabaseId databaseId = table.getDescriptor().databaseId();
@@ -92,7 +92,7 @@ public final class TransactionCommands {
         return transactions.openTransaction(databaseId, command);
     }
 
-    private CreatePartitions.Response createPartitions(CreatePartitions command) {
+    public CreatePartitions.Response createPartitions(CreatePartitions command) {
         OpenTransaction transaction = transactions
                 .findTransaction(command.transactionId())
                 .orElseThrow(() -> new CinderException(
@@ -131,7 +131,7 @@ public final class TransactionCommands {
         return Empty.INSTANCE;
     }
 
-    private TableState getTable(TableId tableId) {
+    public TableState getTable(TableId tableId) {
         return catalog.findTable(tableId)
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.TABLE_NOT_FOUND, "The table with tableId=%s does not exist".formatted(tableId)));

@@ -4,11 +4,13 @@ import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.transaction.AbortTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +23,17 @@ public final class TransactionReaper implements LeaderTask {
 
     private final NodeRegistry nodes;
     private final OpenTransactions transactions;
+    private Predicate<TransactionId> outlivesLoader = _ -> false;
 
     public TransactionReaper(NodeRegistry nodes, OpenTransactions transactions) {
         this.nodes = nodes;
         this.transactions = transactions;
         nodes.addRestartListener(this::abortTransactionsOfNode);
+    }
+
+    /// Exempts the transactions that `condition` accepts from the death or restart of their loaders.
+    public void addLoaderExemption(Predicate<TransactionId> condition) {
+        outlivesLoader = outlivesLoader.or(condition);
     }
 
     @Override
@@ -53,7 +61,7 @@ public final class TransactionReaper implements LeaderTask {
                     + transaction.request().timeout().toSeconds());
         }
         NodeRecord loader = nodes.getNode(transaction.request().loader().nodeId());
-        return loader.isAlive()
+        return loader.isAlive() || outlivesLoader.test(transaction.id())
                 ? Optional.empty()
                 : Optional.of("The loader '%s' stopped sending heartbeats"
                         .formatted(loader.descriptor().name()));
@@ -63,7 +71,8 @@ public final class TransactionReaper implements LeaderTask {
         String reason = "The loader '%s' restarted"
                 .formatted(nodes.getNode(nodeId).descriptor().name());
         List<OpenTransaction> orphans = transactions.getTransactions().stream()
-                .filter(transaction -> transaction.request().loader().nodeId().equals(nodeId))
+                .filter(transaction -> transaction.request().loader().nodeId().equals(nodeId)
+                        && !outlivesLoader.test(transaction.id()))
                 .toList();
         orphans.forEach(transaction -> transactions.abortTransaction(transaction, reason));
     }

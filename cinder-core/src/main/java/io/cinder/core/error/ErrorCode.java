@@ -19,6 +19,7 @@ public enum ErrorCode {
     INVALID_OPTION(ErrorCategory.INVALID_REQUEST),
     INVALID_ROW(ErrorCategory.INVALID_REQUEST),
     MALFORMED_INPUT(ErrorCategory.INVALID_REQUEST),
+    SOURCE_UNAVAILABLE(ErrorCategory.UNAVAILABLE),
 
     // Transactions
     LABEL_CONFLICT(ErrorCategory.CONFLICT),

@@ -4,53 +4,45 @@ import static io.cinder.load.pipeline.TaskWorkspace.INPUT_OFFSET;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.Fingerprint;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputDecoder;
 import io.cinder.format.InputOptions;
 import io.cinder.format.RecordSplitter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// The sequential steps of a pipeline: decompression, hashing and cutting at record boundaries. Workers call it one at
-/// a time, in input order.
-final class ChunkReader implements AutoCloseable {
-    /// @param chunk null if the input is only hashed, or if no record is complete yet
-    /// @param hasMoreOutput the decompressor has more to give before it needs another part
+/// Decompresses one input and cuts it at record boundaries. One thread uses it at a time.
+public final class ChunkReader implements AutoCloseable {
+    /// @param payload the new bytes, after decompression
+    /// @param chunk null without a splitter, or if no record is complete yet
+    /// @param hasMoreOutput the decompressor has more to give before it needs more input
     /// @param retainedBytes the memory that the reader keeps until its next call
-    record Step(@Nullable InputChunk chunk, boolean isLast, boolean hasMoreOutput, long retainedBytes) {}
+    public record Step(
+            ByteBuffer payload,
+            @Nullable InputChunk chunk,
+            boolean isLast,
+            boolean hasMoreOutput,
+            long retainedBytes) {}
 
-    private final PipelineConfig config;
-    private final FingerprintHasher hasher;
     private final @Nullable InputDecoder decoder;
     private byte[] incompleteRecord = new byte[0];
-    private long inputBytes;
-    private boolean hasLastPart;
+    private boolean hasAllInput;
     private boolean ended;
     private boolean hasMoreOutput;
 
-    ChunkReader(PipelineConfig config, InputOptions options) {
-        this.config = config;
-        this.hasher = new FingerprintHasher(options.getCanonicalForm());
+    public ChunkReader(InputOptions options) {
         this.decoder = options.needsDecoding() ? new InputDecoder(options) : null;
     }
 
-    /// Puts the next chunk into `workspace`, and releases `part`.
-    ///
-    /// @param splitter null to hash only
-    Step readChunk(InputPart part, @Nullable RecordSplitter splitter, TaskWorkspace workspace) {
+    /// Consumes `input`, and puts the next chunk into `workspace`.
+    public Step readChunk(
+            List<ByteBuffer> input, boolean isLastInput, @Nullable RecordSplitter splitter, TaskWorkspace workspace) {
+        hasAllInput |= isLastInput;
         int start = INPUT_OFFSET + incompleteRecord.length;
-        int end;
-        try {
-            end = decoder == null ? copyPart(part, workspace, start) : decodePart(decoder, part, workspace, start);
-        } finally {
-            part.release();
-        }
+        int end = decoder == null ? copyInput(input, workspace, start) : decodeInput(decoder, input, workspace, start);
         byte[] buffer = workspace.getBuffer();
-        inputBytes += end - start;
-        config.checkInputSize(inputBytes);
-        hasher.addPayload(buffer, start, end - start);
-
         InputChunk chunk = null;
         int consumedEnd = end;
         if (splitter != null) {
@@ -60,16 +52,12 @@ final class ChunkReader implements AutoCloseable {
         }
         incompleteRecord = Arrays.copyOfRange(buffer, consumedEnd, end);
         long decoderBytes = decoder == null ? 0 : decoder.getBufferedBytes();
-        return new Step(chunk, ended, hasMoreOutput, incompleteRecord.length + decoderBytes);
-    }
-
-    Fingerprint getFingerprint() {
-        return hasher.getFingerprint();
-    }
-
-    /// Returns the size after decompression.
-    long getInputBytes() {
-        return inputBytes;
+        return new Step(
+                ByteBuffer.wrap(buffer, start, end - start),
+                chunk,
+                ended,
+                hasMoreOutput,
+                incompleteRecord.length + decoderBytes);
     }
 
     @Override
@@ -79,26 +67,22 @@ final class ChunkReader implements AutoCloseable {
         }
     }
 
-    private int copyPart(InputPart part, TaskWorkspace workspace, int start) {
-        byte[] buffer = workspace.ensureCapacity(incompleteRecord.length + Math.toIntExact(part.memoryBytes()));
-        int end = start;
-        for (InputPart.Fragment fragment : part.fragments()) {
-            int length = fragment.bytes().remaining();
-            fragment.bytes().get(buffer, end, length);
-            end += length;
-        }
-        ended = part.isLast();
-        return end;
+    private int copyInput(List<ByteBuffer> input, TaskWorkspace workspace, int start) {
+        int sizeBytes = input.stream().mapToInt(ByteBuffer::remaining).sum();
+        ByteBuffer target =
+                ByteBuffer.wrap(workspace.ensureCapacity(incompleteRecord.length + sizeBytes), start, sizeBytes);
+        input.forEach(target::put);
+        ended = hasAllInput;
+        return start + sizeBytes;
     }
 
-    private int decodePart(InputDecoder decoder, InputPart part, TaskWorkspace workspace, int start) {
-        part.fragments().forEach(fragment -> decoder.addInput(fragment.bytes()));
-        if (part.isLast()) {
+    private int decodeInput(InputDecoder decoder, List<ByteBuffer> input, TaskWorkspace workspace, int start) {
+        input.forEach(decoder::addInput);
+        if (hasAllInput) {
             decoder.endInput();
-            hasLastPart = true;
         }
-        byte[] buffer = workspace.ensureCapacity(incompleteRecord.length + config.chunkBytes());
-        int limit = start + config.chunkBytes();
+        byte[] buffer = workspace.ensureCapacity(incompleteRecord.length + workspace.getChunkBytes());
+        int limit = start + workspace.getChunkBytes();
         int end = start;
         int length;
         do {
@@ -106,10 +90,10 @@ final class ChunkReader implements AutoCloseable {
             end += Math.max(length, 0);
         } while (length > 0 && end < limit);
         ended = length < 0;
-        if (ended && !hasLastPart) {
+        hasMoreOutput = length > 0;
+        if (ended && !hasAllInput) {
             throw new CinderException(ErrorCode.MALFORMED_INPUT, "Other bytes follow the end of the compressed input");
         }
-        hasMoreOutput = length > 0;
         return end;
     }
 }

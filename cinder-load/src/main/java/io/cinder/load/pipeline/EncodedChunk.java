@@ -1,12 +1,20 @@
 package io.cinder.load.pipeline;
 
 import io.cinder.format.ParseResult;
+import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.List;
 
-/// The valid rows of one chunk as segments, and the report on its other rows.
-record EncodedChunk(ParseResult parseResult, List<EncodedSegment> segments) {
-    int countRows() {
-        return segments.stream().mapToInt(EncodedSegment::rowCount).sum();
+/// The loaded rows of one chunk as segments, and the report on its other rows.
+public record EncodedChunk(ParseResult parseResult, List<EncodedSegment> segments, long unselectedRowCount) {
+    public static final EncodedChunk EMPTY = new EncodedChunk(new ParseResult(0, 0, List.of(), null), List.of(), 0);
+
+    /// Returns the row counts. The input size is 0.
+    public LoadCounters countRows() {
+        return new LoadCounters(
+                segments.stream().mapToLong(EncodedSegment::rowCount).sum(),
+                parseResult.rejectedRowCount(),
+                unselectedRowCount,
+                0);
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.load.pipeline;
 
+import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -15,6 +16,10 @@ record InputPart(List<Fragment> fragments, long memoryBytes, boolean isLast) {
         int getMemoryBytes() {
             return bytes.remaining() + OVERHEAD_BYTES;
         }
+    }
+
+    List<ByteBuffer> getBuffers() {
+        return Lists.transform(fragments, Fragment::bytes);
     }
 
     void release() {

@@ -4,40 +4,41 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.schema.TableSchema;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
-import io.cinder.format.InputPlan;
-import io.cinder.format.RecordSplitter;
 import io.cinder.load.pipeline.InputFeeder.ReservedPart;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Turns one input into segments while it still arrives. It belongs to the event loop.
 ///
-/// Each chunk is one worker task. The task first runs the sequential steps of the [ChunkReader], then lets the next
+/// Each chunk is one worker task. The task first runs the sequential steps of the [StreamReader], then lets the next
 /// task start, and then parses and encodes in parallel with it. Results are consumed in input order, so line numbers
 /// are absolute and the reported error is the first one.
 public final class LoadPipeline {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadPipeline.class);
+
     /// The assumed ratio of decompressed to compressed size.
     private static final int COMPRESSION_RATIO = 16;
 
     /// How many chunks a decompressor may run ahead of replication. One decompressor cannot keep more tasks busy.
     private static final int DECOMPRESSED_CHUNK_COUNT = 4;
 
-    /// A chunk with fewer input bytes per column value is encoded in several batches.
-    private static final int MIN_BYTES_PER_VALUE = 6;
-
     private static final InputPart NO_INPUT = new InputPart(List.of(), 0, false);
 
-    private record Target(RecordSplitter splitter, TableSchema schema, RowTally tally, SegmentBuffer segments) {}
+    private record Target(RowEncoder encoder, RowTally tally, SegmentBuffer segments) {}
 
     private record TaskResult(
-            ChunkReader.Step step, @Nullable EncodedChunk encodedChunk) {}
+            StreamReader.Step step, @Nullable EncodedChunk encodedChunk) {}
 
     private record Task(long index, long reservedBytes, CompletableFuture<TaskResult> result) {}
 
@@ -46,7 +47,7 @@ public final class LoadPipeline {
     private final InputOptions options;
     private final MemoryBudget.Account account;
     private final InputFeeder feeder;
-    private final ChunkReader reader;
+    private final StreamReader reader;
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final CompletableFuture<InputSummary> result = new CompletableFuture<>();
     private Cancellable timer = () -> {};
@@ -66,7 +67,7 @@ public final class LoadPipeline {
         this.account = context.memoryBudget().openAccount();
         this.feeder = new InputFeeder(
                 context, input, account, options.needsDecoding() ? COMPRESSION_RATIO : 1, this::advance, this::cancel);
-        this.reader = new ChunkReader(context.config(), options);
+        this.reader = new StreamReader(context, options);
     }
 
     /// Waits until no older load waits for memory, starts to receive input and runs `onAdmitted`. The input is
@@ -95,9 +96,9 @@ public final class LoadPipeline {
 
     /// Parses the input as rows of `table`. Throws if the options do not fit the table.
     public void startParsing(TableDefinition table, RowTally tally, SegmentSink sink) {
-        InputPlan plan = InputPlan.create(options, table.schema().columns(), table.getTimeZone());
+
         var segments = new SegmentBuffer(context.scheduler(), account, sink, this::advance, this::cancel);
-        target = new Target(plan.createSplitter(), table.schema(), tally, segments);
+        target = new Target(new RowEncoder(options, table, Map.of()), tally, segments);
         processing = true;
         advance();
     }
@@ -150,7 +151,7 @@ public final class LoadPipeline {
             feeder.readAhead();
         } else if (target == null || !target.segments().isWriting()) {
             releaseResources();
-            result.complete(new InputSummary(reader.getFingerprint(), reader.getInputBytes()));
+            result.complete(reader.getSummary());
         }
     }
 
@@ -186,8 +187,8 @@ public final class LoadPipeline {
 
     /// Runs on a worker.
     private TaskResult runTask(long taskIndex, InputPart part, @Nullable Target taskTarget, TaskWorkspace workspace) {
-        ChunkReader.Step step = reader.readChunk(part, taskTarget == null ? null : taskTarget.splitter(), workspace);
-        if (taskTarget == null || step.chunk() == null) {
+        StreamReader.Step step = reader.readPart(part, taskTarget == null ? null : taskTarget.encoder(), workspace);
+        if (step.encoding() == null) {
             return new TaskResult(step, null);
         }
         if (!step.isLast()) {
@@ -196,12 +197,11 @@ public final class LoadPipeline {
                 advance();
             });
         }
-        int maxValueCount = context.config().chunkBytes() / MIN_BYTES_PER_VALUE;
-        return new TaskResult(step, workspace.encodeChunk(step.chunk(), taskTarget.schema(), maxValueCount));
+        return new TaskResult(step, step.encoding().get());
     }
 
     /// Lets the next task use the reader. Only the first call for a task has an effect.
-    private void releaseReader(long taskIndex, ChunkReader.Step step) {
+    private void releaseReader(long taskIndex, StreamReader.Step step) {
         if (!closed && taskIndex == readChunkCount && !step.isLast()) {
             readChunkCount++;
             hasMoreOutput = step.hasMoreOutput();
@@ -232,7 +232,7 @@ public final class LoadPipeline {
     }
 
     private void writeChunk(Target target, EncodedChunk chunk, boolean isLast) {
-        target.tally().addChunk(chunk.parseResult(), chunk.countRows());
+        target.tally().addChunk(chunk);
         if (isLast) {
             target.tally().checkFilterRatio();
         }
@@ -247,10 +247,25 @@ public final class LoadPipeline {
         timer.cancel();
         feeder.close();
         account.close();
-        // A running task may still be using the reader.
+        if (options.needsDecoding() || options.format() == InputFormat.PARQUET) {
+            closeReader();
+        }
+        tasks.clear();
+    }
+
+    /// Waits for the tasks that may still use the reader. Closing a spool file blocks.
+    private void closeReader() {
         CompletableFuture<?> runningTasks =
                 CompletableFuture.allOf(tasks.stream().map(Task::result).toArray(CompletableFuture<?>[]::new));
-        Futures.addCallback(runningTasks, context.scheduler(), _ -> reader.close(), _ -> reader.close());
-        tasks.clear();
+        Futures.addCallback(
+                runningTasks
+                        .handle((_, _) -> reader)
+                        .thenCompose(_ -> context.workers().submit(WorkClass.LOAD, () -> {
+                            reader.close();
+                            return reader;
+                        })),
+                context.scheduler(),
+                _ -> {},
+                failure -> LOG.warn("Cannot close the input of a load", failure));
     }
 }

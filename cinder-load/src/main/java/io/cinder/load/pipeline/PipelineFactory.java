@@ -5,6 +5,7 @@ import io.cinder.format.InputOptions;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /// Creates pipelines that share one node's budgets and scratch memory. It belongs to the event loop.
 public final class PipelineFactory {
@@ -16,6 +17,8 @@ public final class PipelineFactory {
         context = new PipelineContext(
                 environment.scheduler(),
                 environment.workers(),
+                environment.disk(),
+                new AtomicLong(),
                 config,
                 memoryBudget,
                 streamBudget,

@@ -16,22 +16,21 @@ public final class RowTally {
     private final double maxFilterRatio;
     private final List<RejectedRow> rejectedRows = new ArrayList<>();
     private long lineCount;
-    private long validRowCount;
-    private long rejectedRowCount;
+    private LoadCounters counters = LoadCounters.ZERO;
 
     public RowTally(double maxFilterRatio) {
         this.maxFilterRatio = maxFilterRatio;
     }
 
     /// Adds the next chunk, and throws if the load must fail whatever follows.
-    public void addChunk(ParseResult result, int rowCount) {
+    public void addChunk(EncodedChunk chunk) {
+        ParseResult result = chunk.parseResult();
         for (RejectedRow row : result.rejectedRows()) {
             if (rejectedRows.size() < MAX_REPORTED_ROW_COUNT) {
                 rejectedRows.add(row.addLineOffset(lineCount));
             }
         }
-        validRowCount += rowCount;
-        rejectedRowCount += result.rejectedRowCount();
+        counters = counters.plus(chunk.countRows());
         if (maxFilterRatio == 0) {
             checkFilterRatio();
         }
@@ -46,7 +45,8 @@ public final class RowTally {
 
     /// Throws if more of the rows so far are invalid than the ratio allows.
     public void checkFilterRatio() {
-        long totalRowCount = validRowCount + rejectedRowCount;
+        long rejectedRowCount = counters.rejectedRowCount();
+        long totalRowCount = counters.loadedRowCount() + rejectedRowCount;
         if (rejectedRowCount > 0 && (double) rejectedRowCount / (double) totalRowCount > maxFilterRatio) {
             // The StarRocks connectors stop retrying when they find the words "too many filtered rows".
             throw new CinderException(
@@ -61,7 +61,7 @@ public final class RowTally {
     }
 
     public LoadCounters getCounters(long inputBytes) {
-        return new LoadCounters(validRowCount, rejectedRowCount, 0, inputBytes);
+        return counters.plus(new LoadCounters(0, 0, 0, inputBytes));
     }
 
     /// Returns the first rejected rows, with their lines in the whole input.

@@ -1,14 +1,11 @@
 package io.cinder.load.pipeline;
 
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.schema.DataType;
-import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.Column;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
-import io.cinder.format.ParseResult;
+import io.cinder.format.InputPlan;
 import io.cinder.storage.segment.BatchEncoder;
-import io.cinder.storage.segment.EncodedSegment;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,15 +13,29 @@ import java.util.List;
 ///
 /// A task copies its input here and parses it at once. So the bytes are still in the CPU cache, and loads that wait
 /// for their clients or replicas hold no scratch memory.
-final class TaskWorkspace {
+public final class TaskWorkspace {
     /// The offset of the input in the buffer.
     static final int INPUT_OFFSET = InputChunk.PADDING_BYTES;
 
-    private final ChunkParser parser = new ChunkParser();
-    private final BatchEncoder encoder = new BatchEncoder();
+    /// A few bytes of input can stand for a row with hundreds of columns. A chunk with fewer bytes per value than
+    /// this is encoded in several batches.
+    private static final int MIN_BYTES_PER_VALUE = 6;
+
+    final ChunkParser parser = new ChunkParser();
+    final BatchEncoder encoder = new BatchEncoder();
+
+    private final int chunkBytes;
     private byte[] buffer = new byte[0];
-    private List<DataType> batchTypes = List.of();
-    private ColumnBatch batch = ColumnBatch.create(batchTypes, 0);
+    private List<Column> batchColumns = List.of();
+    private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
+
+    public TaskWorkspace(int chunkBytes) {
+        this.chunkBytes = chunkBytes;
+    }
+
+    public int getChunkBytes() {
+        return chunkBytes;
+    }
 
     byte[] getBuffer() {
         return buffer;
@@ -39,22 +50,15 @@ final class TaskWorkspace {
         return buffer;
     }
 
-    /// @param maxValueCount bounds the batch, because a few bytes of input can stand for a row with hundreds of columns
-    EncodedChunk encodeChunk(InputChunk chunk, TableSchema schema, int maxValueCount) {
-        List<DataType> types = schema.getColumnTypes();
-        if (!types.equals(batchTypes)) {
-            batchTypes = types;
-            batch = ColumnBatch.create(types, 0);
+    ColumnBatch getBatch(InputPlan plan) {
+        if (!plan.getColumns().equals(batchColumns)) {
+            batchColumns = plan.getColumns();
+            batch = plan.createBatch();
         }
-        List<EncodedSegment> segments = new ArrayList<>();
-        Runnable encodeBatch = () -> {
-            if (batch.getRowCount() > 0) {
-                segments.addAll(encoder.encodeBatch(schema, batch));
-            }
-        };
-        ParseResult parseResult =
-                parser.parseChunk(chunk, batch, Math.ceilDiv(maxValueCount, types.size()), encodeBatch);
-        encodeBatch.run();
-        return new EncodedChunk(parseResult, segments);
+        return batch;
+    }
+
+    int getMaxRowCount(int columnCount) {
+        return Math.ceilDiv(chunkBytes, MIN_BYTES_PER_VALUE * columnCount);
     }
 }

@@ -5,7 +5,6 @@ import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.InputDialect;
-import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import java.time.Duration;
 import java.util.List;
@@ -52,14 +51,12 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
         if (!input.assignments().isEmpty()) {
             throw createUnsupportedError("columns", input.assignments().getFirst());
         }
-        if (input.format() == InputFormat.PARQUET) {
-            throw createUnsupportedError("format", "parquet");
-        }
+
         return new PushOptions(
                 input, parseTimeout(headers.get("timeout")), parseFilterRatio(headers.get("max_filter_ratio")));
     }
 
-    private static Duration parseTimeout(@Nullable String text) {
+    public static Duration parseTimeout(@Nullable String text) {
         if (text == null) {
             return Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS);
         }
@@ -72,7 +69,7 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
         return Duration.ofSeconds(seconds);
     }
 
-    private static double parseFilterRatio(@Nullable String text) {
+    public static double parseFilterRatio(@Nullable String text) {
         if (text == null) {
             return 0;
         }

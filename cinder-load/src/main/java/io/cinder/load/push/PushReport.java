@@ -34,7 +34,7 @@ public record PushReport(
         return new PushReport(
                 new PushOutcome.Failed(error),
                 null,
-                new LoadCounters(0, 0, 0, 0),
+                LoadCounters.ZERO,
                 List.of(),
                 new Timings(Duration.ZERO, Duration.ZERO, Duration.ZERO));
     }

@@ -63,6 +63,17 @@ public final class TransactionFactory {
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /// Returns a begin request for a command that opens its transaction itself.
+    public BeginTransaction createBegin(TransactionRequest request, TableId tableId) {
+        return new BeginTransaction(
+                context.node().incarnation(),
+                ++lastRequestNumber,
+                tableId,
+                request.label(),
+                request.userName(),
+                request.timeout());
+    }
+
     /// Reads the state of a label linearizably.
     public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
         return refreshCatalog()
@@ -97,13 +108,7 @@ public final class TransactionFactory {
     }
 
     private CompletableFuture<BeginOutcome> sendBegin(TransactionRequest request, TableDescriptor table) {
-        var begin = new BeginTransaction(
-                context.node().incarnation(),
-                ++lastRequestNumber,
-                table.id(),
-                request.label(),
-                request.userName(),
-                request.timeout());
+        BeginTransaction begin = createBegin(request, table.id());
         return context.callCoordinator(begin).thenCompose(response -> switch (response) {
             case BeginTransaction.LabelCommitted committed ->
                 CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));

@@ -5,6 +5,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.sql.statement.CreateTableFormatter;
 import io.cinder.sql.statement.DdlStatement;
@@ -25,8 +26,8 @@ final class TableProperties {
     /// The smallest group in which a majority survives the loss of one replica.
     private static final String DEFAULT_REPLICA_COUNT = "3";
 
-    private static final List<String> STORED_KEYS =
-            List.of(TableDefinition.TIME_ZONE_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY);
+    private static final List<String> STORED_KEYS = List.of(
+            TableDefinition.TIME_ZONE_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY, PartitionTtl.PROPERTY);
 
     private TableProperties() {}
 

@@ -2,6 +2,7 @@ package io.cinder.storage.checkpoint;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.storage.file.DataFile;
@@ -21,7 +22,7 @@ import java.util.function.LongSupplier;
 /// Makes the node's state durable at intervals, then deletes the files that it no longer needs. It belongs to the
 /// event loop.
 ///
-/// Nothing waits for a checkpoint. Until one covers a change, the files of the previous state remain, and the
+/// No push waits for a checkpoint. Until one covers a change, the files of the previous state remain, and the
 /// coordinator keeps the binding records from which the change can be repeated.
 public final class Checkpointer {
     /// Encoding a segment's entry takes under a microsecond, so this keeps checkpoints to about 2% of one core.
@@ -71,9 +72,24 @@ public final class Checkpointer {
         return runningCheckpoint;
     }
 
+    /// Completes when a checkpoint covers the current state, and fails if it cannot be written.
+    public CompletableFuture<Void> makeStateDurable() {
+        long changeCount = countChanges();
+        return writeCheckpoint().thenRun(() -> {
+            if (durableChangeCount < changeCount) {
+                throw new CinderException(
+                        ErrorCode.DISK_FAILURE,
+                        "Cannot write a checkpoint: " + storage.diskMonitor().describeSpace());
+            }
+        });
+    }
+
+    private long countChanges() {
+        return storage.replicas().getChangeCount() + storage.pending().getChangeCount();
+    }
+
     private CompletableFuture<Void> startCheckpoint() {
-        long changeCount =
-                storage.replicas().getChangeCount() + storage.pending().getChangeCount();
+        long changeCount = countChanges();
         DurableState state = captureDurableState();
         List<DataFile> unusedFiles = storage.directory().getFiles().stream()
                 .filter(DataFile::isUnused)

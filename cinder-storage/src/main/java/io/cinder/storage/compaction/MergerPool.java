@@ -4,6 +4,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentOutput;
 import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SegmentSource;
 import io.cinder.storage.segment.SegmentVersion;
 import java.io.IOException;
 import java.util.List;
@@ -23,5 +24,14 @@ public final class MergerPool {
         // A merger that failed is not reused, because its state is unknown.
         idleMergers.add(merger);
         return versions.stream().mapToLong(SegmentVersion::rowCount).sum();
+    }
+
+    /// See [SegmentMerger#mergeLoadSegments].
+    public long mergeLoadSegments(TableSchema schema, List<? extends SegmentSource> sources, SegmentOutput output)
+            throws IOException {
+        SegmentMerger merger = Objects.requireNonNullElseGet(idleMergers.poll(), SegmentMerger::new);
+        long rowCount = merger.mergeLoadSegments(schema, sources, output);
+        idleMergers.add(merger);
+        return rowCount;
     }
 }

@@ -1,6 +1,7 @@
 package io.cinder.storage.file;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
@@ -46,6 +47,15 @@ public final class DiskMonitor {
 
     public boolean hasSpaceForLoads() {
         return space.usableBytes() >= getReserveBytes();
+    }
+
+    /// File loads stop at twice the reserve, so that they never take the last space of pushes.
+    public void checkSpaceForFileLoads() {
+        if (space.usableBytes() < 2 * getReserveBytes()) {
+            throw new CinderException(
+                    ErrorCode.DISK_FULL,
+                    "The disk is too full for file loads, which need twice the reserve: " + describeSpace());
+        }
     }
 
     public boolean hasSpaceForRepair() {

@@ -3,6 +3,7 @@ package io.cinder.storage.file;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
 
@@ -27,6 +28,13 @@ public record StoredSegment(DataFile file, long fileOffset, long sizeBytes) impl
     /// Returns all bytes of a segment that is known to fit in memory.
     public ByteBuffer readAllBytes() {
         return readRange(0, Math.toIntExact(sizeBytes));
+    }
+
+    /// Like [#readAllBytes], and verifies the checksums.
+    public ByteBuffer readVerifiedBytes() {
+        ByteBuffer bytes = readAllBytes();
+        Segment.open(SegmentSource.of(bytes.duplicate())).verifyChecksums();
+        return bytes;
     }
 
     public FetchVersions.SegmentLocation getLocation() {

@@ -41,7 +41,7 @@ public final class PeerClient {
         this.scheduler = context.environment().scheduler();
     }
 
-    <R> CompletableFuture<R> callPeer(NodeId nodeId, Request<R> request, Duration timeout) {
+    public <R> CompletableFuture<R> callPeer(NodeId nodeId, Request<R> request, Duration timeout) {
         return context.metadata()
                 .findCachedNode(nodeId)
                 .map(node -> context.rpc().call(node.address(), request, timeout))

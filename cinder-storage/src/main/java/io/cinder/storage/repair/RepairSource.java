@@ -99,7 +99,7 @@ public final class RepairSource {
     /// Verifies the bytes, because the peer will acknowledge them as a durable copy.
     private Prepare.PendingSegment readPendingSegment(LoggedSegment segment) {
         try {
-            ByteBuffer bytes = RowsetExporter.readVerifiedBytes(segment.stored());
+            ByteBuffer bytes = segment.stored().readVerifiedBytes();
             return new Prepare.PendingSegment(
                     segment.part().tabletId(), segment.segmentIndex(), segment.rowCount(), bytes);
         } catch (CinderException failure) {

@@ -7,9 +7,7 @@ import io.cinder.protocol.replica.FetchVersions.RemoteSegment;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Rowset;
-import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
-import io.cinder.storage.segment.SegmentSource;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
 import java.io.IOException;
@@ -43,12 +41,6 @@ final class RowsetExporter {
         this.remainingBytes = maxMessageBytes;
     }
 
-    static ByteBuffer readVerifiedBytes(StoredSegment segment) {
-        ByteBuffer bytes = segment.readAllBytes();
-        Segment.open(SegmentSource.of(bytes.duplicate())).verifyChecksums();
-        return bytes;
-    }
-
     /// Exports at least the first of `rowsets`.
     List<RemoteRowset> exportRowsets(List<Rowset> rowsets) throws IOException {
         for (Rowset rowset : rowsets) {
@@ -69,7 +61,7 @@ final class RowsetExporter {
         }
         List<RemoteSegment> segments = new ArrayList<>();
         for (StoredSegment segment : rowset.getSegments()) {
-            segments.add(inline ? new InlineSegment(readVerifiedBytes(segment)) : segment.getLocation());
+            segments.add(inline ? new InlineSegment(segment.readVerifiedBytes()) : segment.getLocation());
         }
         exported.add(new RemoteRowset(rowset.getVersions().toArray(), rowset.getLoadTransactionId(), segments));
         remainingBytes -= rowset.getSizeBytes();

@@ -3,6 +3,7 @@ package io.cinder.storage.segment;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
@@ -30,8 +31,29 @@ public final class SegmentMerger {
     /// Writes the selected rows of `inputs` with the columns of `schema`, and returns their versions.
     public List<SegmentVersion> mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output)
             throws IOException {
+        return mergeRows(schema, inputs, /* storesVersions= */ true, output);
+    }
+
+    /// Writes the rows of load segments as one load segment, and returns their count.
+    public long mergeLoadSegments(TableSchema schema, List<? extends SegmentSource> sources, SegmentOutput output)
+            throws IOException {
+        // The binding only selects and counts the rows.
+        List<SegmentSelection> inputs = sources.stream()
+                .map(source ->
+                        new SegmentSelection(Segment.open(source).bindVersion(1, new TransactionId(0)), VersionSet.ALL))
+                .toList();
+        return mergeRows(schema, inputs, /* storesVersions= */ false, output)
+                .getFirst()
+                .rowCount();
+    }
+
+    private List<SegmentVersion> mergeRows(
+            TableSchema schema, List<SegmentSelection> inputs, boolean storesVersions, SegmentOutput output)
+            throws IOException {
         List<Column> columns = new ArrayList<>(schema.columns());
-        columns.add(Segment.VERSION_COLUMN);
+        if (storesVersions) {
+            columns.add(Segment.VERSION_COLUMN);
+        }
         resetBuffer(columns);
         writer.startSegment();
 
@@ -55,7 +77,7 @@ public final class SegmentMerger {
                 "Merge wrote rowCount=%s, expectedRowCount=%s",
                 rowCount,
                 expectedRowCount);
-        writer.finishSegment(columns, versions);
+        writer.finishSegment(columns, storesVersions ? versions : List.of());
         flushOutput(output);
         return versions;
     }

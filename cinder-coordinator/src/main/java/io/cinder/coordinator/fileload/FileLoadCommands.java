@@ -1,0 +1,186 @@
+package io.cinder.coordinator.fileload;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.coordinator.transaction.TransactionCommands;
+import io.cinder.coordinator.transaction.TransactionCommitter;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.fileload.FileLoadSpec;
+import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
+import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.CreatePartitions;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/// Applies the commands of a job: its submission, each completed split, its partitions and its commit.
+public final class FileLoadCommands {
+    /// Each job keeps its file list and its splits on the heap, up to about 30 MB.
+    private static final int MAX_RUNNING_JOB_COUNT = 32;
+
+    /// 25 TB in splits of the default size.
+    private static final int MAX_SPLIT_COUNT = 200_000;
+
+    /// Stops a load whose partition column holds wrong values; ten years of days fit.
+    private static final int MAX_NEW_PARTITION_COUNT = 4_000;
+
+    @TypeId(502)
+    record RecordSplit(TransactionId jobId, int splitIndex, SplitLoaded result) implements Command<Empty> {}
+
+    /// Creates the missing partitions once all splits are loaded, so that a job with invalid input leaves none
+    /// behind.
+    @TypeId(503)
+    record SealFileLoad(TransactionId jobId) implements Command<Empty> {}
+
+    /// Its size follows the number of tablets, not of splits.
+    @TypeId(504)
+    record CommitFileLoad(long revision, CommitTransaction commit) implements Command<Empty> {}
+
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final PartitionAllocator allocator;
+    private final TransactionCommands transactionCommands;
+    private final TransactionCommitter committer;
+    private final FileLoadJobs jobs;
+
+    public FileLoadCommands(
+            StateStore store,
+            CatalogState catalog,
+            PartitionAllocator allocator,
+            TransactionCommands transactionCommands,
+            TransactionCommitter committer,
+            FileLoadJobs jobs) {
+        this.store = store;
+        this.catalog = catalog;
+        this.allocator = allocator;
+        this.transactionCommands = transactionCommands;
+        this.committer = committer;
+        this.jobs = jobs;
+    }
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(SubmitFileLoad.class, this::submitJob);
+        handlers.addInternalCommand(
+                RecordSplit.class,
+                command -> jobs.findJob(command.jobId())
+                        .ifPresent(job -> jobs.recordResult(job, command.splitIndex(), command.result())));
+        handlers.addInternalCommand(
+                SealFileLoad.class, command -> jobs.findJob(command.jobId()).ifPresent(this::createPartitions));
+        handlers.addInternalCommand(
+                CommitFileLoad.class,
+                command -> jobs.findJob(command.commit().transactionId())
+                        .filter(job -> job.getRevision() == command.revision())
+                        .ifPresent(_ -> committer.commitTransaction(command.commit())));
+        committer.addCondition(
+                (transaction, _) -> jobs.findJob(transaction.id()).flatMap(job -> findOverwriteConflict(catalog, job)));
+    }
+
+    /// Returns why an overwrite would discard rows that its client has not seen.
+    static Optional<String> findOverwriteConflict(CatalogState catalog, FileLoadJob job) {
+        FileLoadSpec.Overwrite overwrite = job.getSpec().overwrite();
+        if (overwrite == null) {
+            return Optional.empty();
+        }
+        long snapshot = overwrite.unchangedSinceIndex() == 0
+                ? job.getDefinition().submission().logIndex()
+                : overwrite.unchangedSinceIndex();
+        return catalog.findTable(job.getDefinition().table().id()).stream()
+                .flatMap(table -> overwrite.partitionKeys().stream().flatMap(key -> table.findPartition(key).stream()))
+                .filter(partition -> partition.getLastCommitIndex() > snapshot)
+                .findFirst()
+                .map(partition ->
+                        "A partition to overwrite received a commit at snapshot %d, after snapshot %d; set overwrite_force=true to discard those rows too"
+                                .formatted(partition.getLastCommitIndex(), snapshot));
+    }
+
+    private void submitJob(SubmitFileLoad command) {
+        TableState table = transactionCommands.getTable(command.begin().tableId());
+        for (FileLoadJob job : jobs.getRunningJobs()) {
+            FileLoadJob.Definition running = job.getDefinition();
+            if (running.table().databaseId().equals(table.getDescriptor().databaseId())
+                    && Objects.equals(
+                            running.request().begin().label(), command.begin().label())) {
+                checkSameLoad(
+                        command,
+                        running.table().id(),
+                        running.request().fingerprint(),
+                        "is being loaded by transactionId=" + job.getId());
+                return;
+            }
+        }
+        checkLimit("running file loads", jobs.getRunningJobs().size() + 1L, MAX_RUNNING_JOB_COUNT);
+        checkLimit(
+                "splits",
+                command.files().stream()
+                        .mapToLong(file -> Math.ceilDiv(
+                                file.source().sizeBytes(), command.spec().splitBytes()))
+                        .sum(),
+                MAX_SPLIT_COUNT);
+        FileLoadSpec.Overwrite overwrite = command.spec().overwrite();
+        List<Long> overwrittenKeys = overwrite == null
+                ? List.of()
+                : overwrite.partitionKeys().stream().distinct().toList();
+        allocator.checkCapacity(table.getDescriptor().definition(), overwrittenKeys.size());
+        switch (transactionCommands.beginTransaction(command.begin())) {
+            case BeginTransaction.LabelCommitted(CommittedLoad load) ->
+                checkSameLoad(
+                        command,
+                        load.tableId(),
+                        load.fingerprint(),
+                        "was committed by transactionId=%s with rowCount=%d"
+                                .formatted(load.transactionId(), load.rowCount()));
+            case BeginTransaction.Started started ->
+                jobs.addJob(new FileLoadJob.Definition(
+                        started.transactionId(),
+                        store.getStamp(),
+                        command,
+                        table.getDescriptor(),
+                        overwrittenKeys.stream()
+                                .map(key -> allocator
+                                        .createStagedPartition(table, key)
+                                        .getId())
+                                .toList()));
+        }
+    }
+
+    private void createPartitions(FileLoadJob job) {
+        TableState table =
+                transactionCommands.getTable(job.getDefinition().table().id());
+        List<Long> missingKeys = job.collectPartitionKeys().stream()
+                .filter(key -> table.findPartition(key).isEmpty())
+                .toList();
+        checkLimit("new partitions", missingKeys.size(), MAX_NEW_PARTITION_COUNT);
+        transactionCommands.createPartitions(new CreatePartitions(job.getId(), missingKeys));
+    }
+
+    private static void checkSameLoad(
+            SubmitFileLoad command, TableId tableId, Fingerprint fingerprint, String labelState) {
+        if (!tableId.equals(command.begin().tableId()) || !fingerprint.equals(command.fingerprint())) {
+            throw new CinderException(
+                    ErrorCode.LABEL_CONFLICT,
+                    "Label '%s' %s, from other or changed files, with other options or into another table"
+                            .formatted(command.begin().label(), labelState));
+        }
+    }
+
+    private static void checkLimit(String subject, long count, int maxCount) {
+        if (count > maxCount) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The file load would result in %d %s, but the limit is %d".formatted(count, subject, maxCount));
+        }
+    }
+}

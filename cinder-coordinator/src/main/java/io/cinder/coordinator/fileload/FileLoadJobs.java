@@ -1,0 +1,164 @@
+package io.cinder.coordinator.fileload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.fileload.FileLoadStatus;
+import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
+import io.cinder.protocol.fileload.ListFileLoads;
+import io.cinder.protocol.transaction.TransactionRecord;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/// The running jobs and the statuses of ended ones. A job ends when its transaction closes, for any reason.
+/// Confined to the event loop.
+public final class FileLoadJobs {
+    /// Years of nightly loads in about 1 MB of heap. The transaction history and the label outlast a status.
+    private static final int MAX_ENDED_JOB_COUNT = 2_000;
+
+    private record StoredSplit(TransactionId jobId, int splitIndex, long revision, SplitLoaded result) {}
+
+    private final StateStore store;
+    private final OpenTransactions transactions;
+    private final TabletDirectory tablets;
+    private final StoredMap<FileLoadJob.Definition> storedDefinitions;
+    private final StoredMap<StoredSplit> storedSplits;
+    private final StoredMap<FileLoadStatus> storedStatuses;
+    private final Map<TransactionId, FileLoadJob> runningJobs = new TreeMap<>();
+    private final NavigableMap<TransactionId, FileLoadStatus> endedJobs = new TreeMap<>();
+
+    public FileLoadJobs(
+            StateStore store, HandlerRegistry handlers, OpenTransactions transactions, TabletDirectory tablets) {
+        this.store = store;
+        this.transactions = transactions;
+        this.tablets = tablets;
+        storedDefinitions = store.openMap(RecordType.FILE_LOAD, FileLoadJob.Definition.class);
+        storedSplits = store.openMap(RecordType.FILE_LOAD_SPLIT, StoredSplit.class);
+        storedStatuses = store.openMap(RecordType.FILE_LOAD_STATUS, FileLoadStatus.class);
+        storedDefinitions.forEachValue(definition -> runningJobs.put(definition.id(), new FileLoadJob(definition)));
+        storedSplits.forEachValue(split -> requireNonNull(runningJobs.get(split.jobId()))
+                .setResult(split.splitIndex(), split.revision(), split.result()));
+        storedStatuses.forEachValue(status -> endedJobs.put(status.transaction().id(), status));
+        transactions.addCloseListener(this::endJob);
+        handlers.addRead(ListFileLoads.class, this::listJobs);
+    }
+
+    public boolean isRunning(TransactionId transactionId) {
+        return runningJobs.containsKey(transactionId);
+    }
+
+    public boolean isLoadingTable(TableId tableId) {
+        return runningJobs.values().stream()
+                .anyMatch(job -> job.getDefinition().table().id().equals(tableId));
+    }
+
+    Collection<FileLoadJob> getRunningJobs() {
+        return Collections.unmodifiableCollection(runningJobs.values());
+    }
+
+    Optional<FileLoadJob> findJob(TransactionId jobId) {
+        return Optional.ofNullable(runningJobs.get(jobId));
+    }
+
+    void addJob(FileLoadJob.Definition definition) {
+        storedDefinitions.putValue(definition.id().value(), definition);
+        runningJobs.put(definition.id(), new FileLoadJob(definition));
+    }
+
+    void recordResult(FileLoadJob job, int splitIndex, SplitLoaded result) {
+        job.setResult(splitIndex, job.getRevision() + 1, result);
+        storedSplits.putValue(
+                createSplitKey(job, splitIndex), new StoredSplit(job.getId(), splitIndex, job.getRevision(), result));
+    }
+
+    List<PartitionState> getStagedPartitions(FileLoadJob job) {
+        return job.getDefinition().stagedPartitionIds().stream()
+                .map(id -> requireNonNull(tablets.getDroppedPartitions().get(id)))
+                .toList();
+    }
+
+    private void endJob(TransactionRecord transaction) {
+        FileLoadJob job = runningJobs.remove(transaction.id());
+        if (job == null) {
+            return;
+        }
+        boolean isCommitted = transaction.status() instanceof TransactionRecord.Committed;
+        long removedRowCount = 0;
+        for (PartitionState staged : getStagedPartitions(job)) {
+            if (isCommitted) {
+                removedRowCount += staged.getTable()
+                        .findPartition(staged.getKey())
+                        .map(PartitionState::getRowCount)
+                        .orElse(0L);
+                tablets.activateStagedPartition(staged);
+            } else {
+                tablets.discardStagedPartition(staged);
+            }
+        }
+        storedDefinitions.deleteValue(job.getId().value());
+        for (int splitIndex = 0; splitIndex < job.getSplits().size(); splitIndex++) {
+            storedSplits.deleteValue(createSplitKey(job, splitIndex));
+        }
+        addEndedJob(new FileLoadStatus(
+                transaction,
+                job.getDefinition().table().getName(),
+                job.getProgress(),
+                getElapsedMillis(job),
+                removedRowCount,
+                isCommitted ? job.findFirstRejection().orElse(null) : null));
+    }
+
+    private void addEndedJob(FileLoadStatus status) {
+        if (endedJobs.size() == MAX_ENDED_JOB_COUNT) {
+            storedStatuses.deleteValue(
+                    requireNonNull(endedJobs.pollFirstEntry()).getKey().value());
+        }
+        endedJobs.put(status.transaction().id(), status);
+        storedStatuses.putValue(status.transaction().id().value(), status);
+    }
+
+    private ListFileLoads.Response listJobs(ListFileLoads request) {
+        Stream<FileLoadStatus> running = runningJobs.values().stream()
+                .map(job -> new FileLoadStatus(
+                        transactions
+                                .findTransaction(job.getId())
+                                .orElseThrow()
+                                .toRecord(new TransactionRecord.Running()),
+                        job.getDefinition().table().getName(),
+                        job.getProgress(),
+                        getElapsedMillis(job),
+                        0,
+                        null));
+        return new ListFileLoads.Response(Stream.concat(endedJobs.values().stream(), running)
+                .filter(status -> status.transaction().databaseId().equals(request.databaseId()))
+                .sorted(Comparator.comparing(status -> status.transaction().id()))
+                .toList());
+    }
+
+    private long getElapsedMillis(FileLoadJob job) {
+        return store.getLogTimeMillis() - job.getDefinition().submission().logTimeMillis();
+    }
+
+    private static byte[] createSplitKey(FileLoadJob job, int splitIndex) {
+        return ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                .putLong(job.getId().value())
+                .putInt(splitIndex)
+                .array();
+    }
+}

@@ -1,0 +1,199 @@
+package io.cinder.coordinator.fileload;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/// Which replicas have merged one revision of a job. Confined to the event loop.
+///
+/// None of this is replicated: a new leader asks again, and a replica that has merged the revision answers at
+/// once.
+final class MergePhase {
+    /// Amortizes a task's list of splits and its checkpoint.
+    private static final int MAX_TABLETS_PER_TASK = 16;
+
+    /// Leaves enough tasks for all slots of a node.
+    private static final int MIN_TASKS_PER_NODE = 6;
+
+    private static final long MIN_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    record Assignment(NodeRecord node, FileTask.MergeTablets task) {}
+
+    private record ReplicaKey(NodeIncarnation node, TabletId tabletId) {}
+
+    private record QueuedTablet(long partitionKey, FileTask.Bucket bucket) {}
+
+    private final SchedulerContext context;
+    private final FileLoadJob job;
+    private final long revision;
+    private final long startNanos;
+    private final Map<TabletId, TabletManifest> manifests = new HashMap<>();
+    private final Set<ReplicaKey> mergingReplicas = new HashSet<>();
+    private final Set<ReplicaKey> mergedReplicas = new HashSet<>();
+    private final Map<NodeId, Deque<QueuedTablet>> queues = new TreeMap<>();
+    private List<TabletState> tablets = List.of();
+    private long lastNanosWithoutQuorum;
+
+    MergePhase(SchedulerContext context, FileLoadJob job) {
+        this.context = context;
+        this.job = job;
+        this.revision = job.getRevision();
+        this.startNanos = context.scheduler().getNanoTime();
+        this.lastNanosWithoutQuorum = startNanos;
+    }
+
+    long getRevision() {
+        return revision;
+    }
+
+    /// Queues the merges that the current placement and incarnations lack, and returns whether to commit now.
+    ///
+    /// With a quorum, the commit still waits for healthy replicas, which would otherwise need repair before
+    /// they could serve queries. It waits at most half as long as the quorum took.
+    boolean planMerges(List<PartitionState> partitions) {
+        queues.clear();
+        tablets = partitions.stream()
+                .flatMap(partition -> partition.getTablets().stream())
+                .toList();
+        boolean hasQuorum = true;
+        boolean awaitsHealthyReplica = false;
+        for (TabletState tablet : tablets) {
+            int mergedCount = 0;
+            for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {
+                NodeRecord node = context.nodes().getNode(nodeId);
+                var replica = new ReplicaKey(node.descriptor().incarnation(), tablet.getId());
+                if (mergedReplicas.contains(replica)) {
+                    mergedCount++;
+                    continue;
+                }
+                awaitsHealthyReplica |= context.dispatcher().isHealthy(node);
+                if (!mergingReplicas.contains(replica)) {
+                    queues.computeIfAbsent(nodeId, _ -> new ArrayDeque<>())
+                            .add(new QueuedTablet(
+                                    tablet.getPartition().getKey(),
+                                    new FileTask.Bucket(tablet.getBucketIndex(), tablet.getId())));
+                }
+            }
+            hasQuorum &= mergedCount >= tablet.getPlacement().getMajorityCount();
+        }
+        long nowNanos = context.scheduler().getNanoTime();
+        if (!hasQuorum) {
+            lastNanosWithoutQuorum = nowNanos;
+            return false;
+        }
+        return !awaitsHealthyReplica
+                || nowNanos - lastNanosWithoutQuorum
+                        >= Math.max(MIN_GRACE_NANOS, (lastNanosWithoutQuorum - startNanos) / 2);
+    }
+
+    /// Takes queued tablets for a node with a free slot. The caller passes the outcome to [#endAssignment].
+    Optional<Assignment> takeAssignment() {
+        for (Map.Entry<NodeId, Deque<QueuedTablet>> queue : queues.entrySet()) {
+            NodeRecord node = context.nodes().getNode(queue.getKey());
+            if (!queue.getValue().isEmpty() && context.dispatcher().hasFreeSlot(node)) {
+                return Optional.of(createAssignment(node, queue.getValue()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /// @param merged empty if the task failed
+    void endAssignment(Assignment assignment, List<TabletManifest> merged) {
+        NodeIncarnation node = assignment.node().descriptor().incarnation();
+        assignment.task().buckets().forEach(bucket -> mergingReplicas.remove(new ReplicaKey(node, bucket.tabletId())));
+        for (TabletManifest manifest : merged) {
+            TabletManifest first = manifests.computeIfAbsent(manifest.tabletId(), _ -> manifest);
+            checkAgreement(
+                    first.equals(manifest), "Two replicas merged the same pieces into %s and %s", first, manifest);
+            mergedReplicas.add(new ReplicaKey(node, manifest.tabletId()));
+        }
+    }
+
+    /// Requires that [#planMerges] has just returned true.
+    CommitTransaction createCommit() {
+        List<TabletManifest> parts = new ArrayList<>();
+        Map<NodeIncarnation, BitSet> partIndexes = new LinkedHashMap<>();
+        for (TabletState tablet : tablets) {
+            TabletManifest manifest = requireNonNull(manifests.get(tablet.getId()));
+            if (manifest.rowCount() > 0) {
+                context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
+                        .filter(node -> mergedReplicas.contains(new ReplicaKey(node, tablet.getId())))
+                        .forEach(node -> partIndexes
+                                .computeIfAbsent(node, _ -> new BitSet())
+                                .set(parts.size()));
+                parts.add(manifest);
+            }
+        }
+        LoadCounters counters = job.sumCounters();
+        long mergedRowCount = parts.stream().mapToLong(TabletManifest::rowCount).sum();
+        checkAgreement(
+                mergedRowCount == counters.loadedRowCount(),
+                "The tablets have %s rows, but the splits have %s",
+                mergedRowCount,
+                counters.loadedRowCount());
+        FileLoadJob.Definition definition = job.getDefinition();
+        return new CommitTransaction(
+                job.getId(),
+                definition.table().id(),
+                definition.request().begin().label(),
+                definition.table().getSchema().version(),
+                definition.request().fingerprint(),
+                counters,
+                parts,
+                partIndexes.entrySet().stream()
+                        .map(entry -> new Acknowledgement(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    private Assignment createAssignment(NodeRecord node, Deque<QueuedTablet> queue) {
+        long partitionKey = queue.element().partitionKey();
+        int maxCount = Math.clamp(queue.size() / MIN_TASKS_PER_NODE, 1, MAX_TABLETS_PER_TASK);
+        List<FileTask.Bucket> buckets = new ArrayList<>();
+        while (buckets.size() < maxCount && !queue.isEmpty() && queue.element().partitionKey() == partitionKey) {
+            buckets.add(queue.remove().bucket());
+            mergingReplicas.add(new ReplicaKey(
+                    node.descriptor().incarnation(), buckets.getLast().tabletId()));
+        }
+        List<FileTask.StagedSplit> splits = job.streamResults()
+                .filter(result -> result.partitionKeys().contains(partitionKey))
+                .map(result -> new FileTask.StagedSplit(result.attemptId(), context.findLiveHolders(result)))
+                .toList();
+        return new Assignment(
+                node,
+                new FileTask.MergeTablets(
+                        job.getId(), revision, job.getDefinition().table().getSchema(), partitionKey, buckets, splits));
+    }
+
+    /// The figures come from nodes, so a contradiction fails the job and not the coordinator.
+    private static void checkAgreement(boolean agrees, String template, Object first, Object second) {
+        if (!agrees) {
+            throw new CinderException(ErrorCode.INTERNAL_ERROR, Strings.lenientFormat(template, first, second));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.cinder.coordinator.fileload;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.machine.CommandBatcher;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.fileload.FileTaskResult;
+import io.cinder.protocol.membership.NodeIncarnation;
+import java.util.List;
+
+/// What the leader's job drivers share.
+record SchedulerContext(
+        Scheduler scheduler,
+        CommandBatcher batcher,
+        NodeRegistry nodes,
+        CatalogState catalog,
+        FileLoadJobs jobs,
+        TaskDispatcher dispatcher) {
+    /// Returns the holders that have neither restarted nor died since they stored their copy.
+    List<NodeIncarnation> findLiveHolders(FileTaskResult.SplitLoaded result) {
+        return result.holders().stream()
+                .filter(holder -> nodes.isCurrent(holder)
+                        && nodes.getNode(holder.nodeId()).isAlive())
+                .toList();
+    }
+}

@@ -1,0 +1,70 @@
+package io.cinder.load.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Files;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.load.pipeline.RowEncoder;
+import io.cinder.protocol.metadata.TableDefinition;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// The input options that depend on a file's path.
+public final class FileOptions {
+    /// The option that lists, separated by commas, the columns whose values are `name=value` directories.
+    public static final String COLUMNS_FROM_PATH = "columns_from_path";
+
+    private static final Map<String, String> COMPRESSIONS_BY_EXTENSION =
+            Map.of("gz", "gz", "bz2", "bz2", "zst", "zstd", "lz4", "lz4");
+
+    private FileOptions() {}
+
+    /// Returns the options that the extensions of a file imply, in a mutable map that ignores letter case.
+    public static Map<String, String> inferOptions(String path) {
+        Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        String name = path.toLowerCase(Locale.ROOT);
+        String compression = COMPRESSIONS_BY_EXTENSION.get(Files.getFileExtension(name));
+        if (compression != null) {
+            options.put("compress_type", compression);
+            name = Files.getNameWithoutExtension(name);
+        }
+        options.putAll(
+                switch (Files.getFileExtension(name)) {
+                    case "json", "jsonl", "ndjson" -> Map.of("format", "json");
+                    case "parquet" -> Map.of("format", "parquet");
+                    case "tsv" -> Map.of("column_separator", "\\t");
+                    default -> Map.of();
+                });
+        return options;
+    }
+
+    static RowEncoder createEncoder(Map<String, String> options, TableDefinition table, String uri) {
+        return new RowEncoder(InputOptions.parse(options, InputDialect.NATIVE), table, parsePathColumns(options, uri));
+    }
+
+    private static Map<String, String> parsePathColumns(Map<String, String> options, String uri) {
+        Map<String, String> values = new LinkedHashMap<>();
+        for (String name : Splitter.on(',').omitEmptyStrings().split(options.getOrDefault(COLUMNS_FROM_PATH, ""))) {
+            Matcher directory = Pattern.compile(
+                            ".*/" + Pattern.quote(name) + "=((?:[^/%]|%\\p{XDigit}{2})*+)/", Pattern.CASE_INSENSITIVE)
+                    .matcher(uri);
+            if (!directory.find()) {
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "COLUMNS FROM PATH names '%s', but '%s' has no directory %s=value".formatted(name, uri, name));
+            }
+            // Hive and Spark percent-encode values, and leave a plus sign as it is.
+            values.put(name, URLDecoder.decode(directory.group(1).replace("+", "%2B"), UTF_8));
+        }
+        return values;
+    }
+}

@@ -1,0 +1,28 @@
+package io.cinder.load.file;
+
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
+import io.cinder.load.pipeline.PipelineConfig;
+
+/// The share of a node that file loads may use.
+///
+/// @param slotCount the tasks that run at once
+/// @param chunkBytes the input that a task parses at a time
+/// @param bufferBytes the encoded rows that a task collects before it merges and stages them
+public record FileTaskConfig(int slotCount, int chunkBytes, long bufferBytes) {
+    /// Holds a whole split of the default size at the usual compression, which then has one piece per tablet.
+    private static final long MAX_BUFFER_BYTES = 32 << 20;
+
+    /// A task needs up to twice its buffer, and all tasks together get about a third of the heap.
+    private static final int BUFFERS_OF_HEAP_PER_SLOT = 6;
+
+    /// Leaves one worker free for the pieces that other nodes stage and fetch.
+    public static FileTaskConfig forMachine(long heapBytes, Workers workers, PipelineConfig pipeline) {
+        long bufferBytes = Math.min(MAX_BUFFER_BYTES, heapBytes / 16);
+        int maxSlotCount = Math.max(1, workers.getParallelism(WorkClass.BULK) - 1);
+        return new FileTaskConfig(
+                Math.clamp(heapBytes / (BUFFERS_OF_HEAP_PER_SLOT * MAX_BUFFER_BYTES), 1, maxSlotCount),
+                pipeline.chunkBytes(),
+                bufferBytes);
+    }
+}

@@ -1,0 +1,92 @@
+package io.cinder.load.file;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.fileload.FileTaskResult;
+import io.cinder.protocol.fileload.PollFileTask;
+import io.cinder.protocol.fileload.StartFileTask;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.storage.staging.PieceMerger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Runs the file load tasks that the coordinator leader gives to this node. It belongs to the event loop.
+///
+/// A task lives only while the leader polls it. That one rule covers cancelled jobs, timeouts and leader changes.
+public final class FileTaskRunner {
+    private final class RunningTask {
+        final CompletableFuture<FileTaskResult> result;
+        Cancellable leaseTimer = () -> {};
+        boolean cancelled;
+
+        RunningTask(long taskId, FileTask task) {
+            result = switch (task) {
+                case FileTask.LoadSplit split -> SplitTask.run(node, config, sources, taskId, split, () -> cancelled);
+                case FileTask.MergeTablets merge -> merger.mergeTablets(merge, () -> cancelled);
+            };
+        }
+    }
+
+    private final NodeContext node;
+    private final Scheduler scheduler;
+    private final FileTaskConfig config;
+    private final FileSource.Factory sources;
+    private final PieceMerger merger;
+    private final Map<Long, RunningTask> tasks = new HashMap<>();
+    private int usedSlotCount;
+
+    public FileTaskRunner(NodeContext node, FileTaskConfig config, FileSource.Factory sources, PieceMerger merger) {
+        this.node = node;
+        this.scheduler = node.environment().scheduler();
+        this.config = config;
+        this.sources = sources;
+        this.merger = merger;
+        node.rpc().registerHandler(StartFileTask.class, this::startTask);
+        node.rpc().registerHandler(PollFileTask.class, this::pollTask);
+    }
+
+    private CompletableFuture<StartFileTask.Response> startTask(StartFileTask request) {
+        if (!request.node().equals(node.incarnation())) {
+            throw new CinderException(
+                    ErrorCode.STALE_INCARNATION,
+                    "The task is for %s, but this is %s".formatted(request.node(), node.incarnation()));
+        }
+        if (!tasks.containsKey(request.taskId())) {
+            if (usedSlotCount == config.slotCount()) {
+                throw new CinderException(
+                        ErrorCode.OVERLOADED, "All of slotCount=%d are in use".formatted(usedSlotCount));
+            }
+            var task = new RunningTask(request.taskId(), request.task());
+            tasks.put(request.taskId(), task);
+            usedSlotCount++;
+            Futures.addCallback(task.result, scheduler, _ -> usedSlotCount--, _ -> usedSlotCount--);
+            renewLease(request.taskId(), task);
+        }
+        return CompletableFuture.completedFuture(new StartFileTask.Response(config.slotCount()));
+    }
+
+    private CompletableFuture<PollFileTask.Response> pollTask(PollFileTask request) {
+        RunningTask task = tasks.get(request.taskId());
+        if (task == null) {
+            throw new CinderException(
+                    ErrorCode.TIMEOUT, "taskId=%d has expired, or its node has restarted".formatted(request.taskId()));
+        }
+        renewLease(request.taskId(), task);
+        CompletableFuture<PollFileTask.Response> response = task.result.thenApply(PollFileTask.Response::new);
+        scheduler.schedule(PollFileTask.MAX_WAIT, () -> response.complete(new PollFileTask.Response(null)));
+        return response;
+    }
+
+    private void renewLease(long taskId, RunningTask task) {
+        task.leaseTimer.cancel();
+        task.leaseTimer = scheduler.schedule(PollFileTask.LEASE, () -> {
+            task.cancelled = true;
+            tasks.remove(taskId);
+        });
+    }
+}

@@ -1,0 +1,103 @@
+package io.cinder.load.file;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.fileload.PieceId;
+import io.cinder.protocol.fileload.StagePieces;
+import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.storage.segment.SegmentMerger;
+import io.cinder.storage.segment.SegmentSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+
+/// Merges the small segments of a split's chunks into pieces. One thread uses it at a time.
+///
+/// A chunk has only a few rows for each tablet. Merging them here, once, spares every replica a merge pass.
+final class PieceBuilder {
+    /// A replica prefetches several pieces, each in one message.
+    private static final int MAX_PIECE_BYTES = 2 << 20;
+
+    private static final int MAX_FAN_IN = 128;
+
+    /// The approximate heap size of the objects that describe a segment.
+    private static final int SEGMENT_OVERHEAD_BYTES = 128;
+
+    private final long attemptId;
+    private final SegmentMerger merger = new SegmentMerger();
+    private final TableSchema schema;
+    /// By the ID of each bucket's first piece.
+    private final LinkedHashMap<PieceId, Queue<ByteBuffer>> segmentsByBucket = new LinkedHashMap<>();
+    private final Map<PieceId, PieceId> lastPieceIds = new HashMap<>();
+    private final Set<Long> partitionKeys = new TreeSet<>();
+    private long bufferedBytes;
+
+    PieceBuilder(long attemptId, TableSchema schema) {
+        this.attemptId = attemptId;
+        this.schema = schema;
+    }
+
+    void addSegments(List<EncodedSegment> segments) {
+        for (EncodedSegment segment : segments) {
+            segmentsByBucket
+                    .computeIfAbsent(
+                            new PieceId(attemptId, segment.partitionKey(), segment.bucketIndex(), 0),
+                            _ -> new ArrayDeque<>())
+                    .add(segment.bytes());
+            partitionKeys.add(segment.partitionKey());
+            bufferedBytes += SEGMENT_OVERHEAD_BYTES + segment.bytes().remaining();
+        }
+    }
+
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    List<Long> getPartitionKeys() {
+        return List.copyOf(partitionKeys);
+    }
+
+    /// Turns about `maxBytes` of the buffered segments into pieces.
+    List<StagePieces.Piece> takePieces(long maxBytes) throws IOException {
+        List<StagePieces.Piece> pieces = new ArrayList<>();
+        long remainingBytes = Math.max(0, bufferedBytes - maxBytes);
+        while (bufferedBytes > remainingBytes) {
+            Map.Entry<PieceId, Queue<ByteBuffer>> bucket = requireNonNull(segmentsByBucket.firstEntry());
+            PieceId id = lastPieceIds.merge(bucket.getKey(), bucket.getKey(), (last, _) -> last.getNext());
+            pieces.add(new StagePieces.Piece(id, mergeSegments(bucket.getValue())));
+            if (bucket.getValue().isEmpty()) {
+                segmentsByBucket.pollFirstEntry();
+            }
+        }
+        return pieces;
+    }
+
+    private ByteBuffer mergeSegments(Queue<ByteBuffer> segments) throws IOException {
+        List<ByteBuffer> inputs = new ArrayList<>();
+        int inputBytes = 0;
+        while (!segments.isEmpty() && inputs.size() < MAX_FAN_IN && inputBytes < MAX_PIECE_BYTES) {
+            inputs.add(segments.remove());
+            inputBytes += inputs.getLast().remaining();
+        }
+        bufferedBytes -= inputBytes + (long) inputs.size() * SEGMENT_OVERHEAD_BYTES;
+        if (inputs.size() == 1) {
+            return inputs.getFirst();
+        }
+        var output = new ByteArrayOutputStream(inputBytes);
+        merger.mergeLoadSegments(
+                schema,
+                inputs.stream().map(SegmentSource::of).toList(),
+                bytes -> output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining()));
+        return ByteBuffer.wrap(output.toByteArray());
+    }
+}

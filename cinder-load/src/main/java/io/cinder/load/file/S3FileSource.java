@@ -1,0 +1,178 @@
+package io.cinder.load.file;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.ByteStreams;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.fileload.SourceFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.retry.RetryMode;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/// The `s3://` paths of an S3-compatible store. Thread-safe.
+///
+/// Endpoint, region and credentials come only from the job. The node's environment, profile files and instance
+/// metadata are never consulted, so a job cannot borrow the node's own permissions.
+final class S3FileSource implements FileSource {
+    private static final Pattern URI_SYNTAX = Pattern.compile("s3a?://([^/]+)/(.+)", Pattern.DOTALL);
+    private static final Set<Integer> CHANGED_OBJECT_STATUSES = Set.of(404, 412, 416);
+
+    /// The names of Doris, then those of StarRocks.
+    private enum Property {
+        ENDPOINT("s3.endpoint", "aws_endpoint", "aws.s3.endpoint"),
+        REGION("s3.region", "aws_region", "aws.s3.region"),
+        ACCESS_KEY("s3.access_key", "aws_access_key", "aws.s3.access_key"),
+        SECRET_KEY("s3.secret_key", "aws_secret_key", "aws.s3.secret_key"),
+        SESSION_TOKEN("s3.session_token", "aws_token", "aws.s3.session_token"),
+        PATH_STYLE("use_path_style", "s3.use_path_style", "aws.s3.enable_path_style_access");
+
+        private final ImmutableList<String> names;
+
+        Property(String... names) {
+            this.names = ImmutableList.copyOf(names);
+        }
+
+        Optional<String> findValue(Map<String, String> properties) {
+            return names.stream()
+                    .map(name -> properties.getOrDefault(name, ""))
+                    .filter(value -> !value.isBlank())
+                    .findFirst();
+        }
+
+        String getValue(Map<String, String> properties) {
+            return findValue(properties)
+                    .orElseThrow(() -> new CinderException(
+                            ErrorCode.INVALID_OPTION, "The S3 property '%s' is required".formatted(names.getFirst())));
+        }
+    }
+
+    private record Location(String bucket, String key) {
+        static Location parse(String uri) {
+            Matcher matcher = URI_SYNTAX.matcher(uri);
+            if (!matcher.matches()) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Invalid path '%s': a load with S3 properties expects s3://bucket/key".formatted(uri));
+            }
+            return new Location(matcher.group(1), matcher.group(2));
+        }
+    }
+
+    private final S3Client client;
+
+    S3FileSource(Map<String, String> properties) {
+        checkNames(properties);
+        String accessKey = Property.ACCESS_KEY.getValue(properties);
+        String secretKey = Property.SECRET_KEY.getValue(properties);
+        Optional<String> sessionToken = Property.SESSION_TOKEN.findValue(properties);
+        client = S3Client.builder()
+                .endpointOverride(parseEndpoint(Property.ENDPOINT.getValue(properties)))
+                .region(Region.of(Property.REGION.getValue(properties)))
+                .credentialsProvider(StaticCredentialsProvider.create(
+                        sessionToken.isPresent()
+                                ? AwsSessionCredentials.create(accessKey, secretKey, sessionToken.get())
+                                : AwsBasicCredentials.create(accessKey, secretKey)))
+                .forcePathStyle(Property.PATH_STYLE
+                        .findValue(properties)
+                        .map(Boolean::parseBoolean)
+                        .orElse(false))
+                // The mode AUTO, which the environment could select, queries the instance metadata service.
+                .defaultsMode(DefaultsMode.STANDARD)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(configuration -> configuration
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .retryStrategy(RetryMode.STANDARD))
+                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .build();
+    }
+
+    @Override
+    public List<SourceFile> listFiles(String pattern, int maxCount) throws IOException {
+        Location location = Location.parse(pattern);
+        var keyPattern = new PathPattern(location.key());
+        try {
+            return client
+                    .listObjectsV2Paginator(
+                            request -> request.bucket(location.bucket()).prefix(keyPattern.getLiteralPrefix()))
+                    .contents()
+                    .stream()
+                    .filter(object -> keyPattern.matchesPath(object.key()))
+                    .limit(maxCount)
+                    .map(object -> new SourceFile(
+                            "s3://" + location.bucket() + "/" + object.key(), object.size(), object.eTag()))
+                    .toList();
+        } catch (SdkException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    @Override
+    public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
+        if (!target.hasRemaining()) {
+            return;
+        }
+        Location location = Location.parse(file.uri());
+        String range = "bytes=" + position + "-" + (position + target.remaining() - 1);
+        try (InputStream body = client.getObject(request -> request.bucket(location.bucket())
+                .key(location.key())
+                .range(range)
+                .ifMatch(file.version()))) {
+            ByteStreams.readFully(body, target.array(), target.arrayOffset() + target.position(), target.remaining());
+            target.position(target.limit());
+        } catch (SdkException failure) {
+            if (failure instanceof S3Exception refusal && CHANGED_OBJECT_STATUSES.contains(refusal.statusCode())) {
+                throw new FileChangedException(file);
+            }
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private static void checkNames(Map<String, String> properties) {
+        for (String name : properties.keySet()) {
+            if (Arrays.stream(Property.values()).noneMatch(property -> property.names.contains(name))) {
+                throw new CinderException(
+                        ErrorCode.UNSUPPORTED,
+                        "The source property '%s' is not supported: expected one of %s"
+                                .formatted(
+                                        name,
+                                        Arrays.stream(Property.values())
+                                                .map(property -> property.names.getFirst())
+                                                .toList()));
+            }
+        }
+    }
+
+    private static URI parseEndpoint(String text) {
+        String url = text.contains("://") ? text : "https://" + text;
+        if (!url.matches("https?://([-.A-Za-z0-9]+|\\[[:0-9A-Fa-f]+])(:\\d{1,5})?/?")) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION, "The S3 endpoint must have the form https://host[:port]");
+        }
+        return URI.create(url);
+    }
+}

@@ -1,0 +1,158 @@
+package io.cinder.load.file;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.InputFormat;
+import io.cinder.format.ParseResult;
+import io.cinder.format.RejectedRow;
+import io.cinder.format.parquet.RandomAccessInput;
+import io.cinder.load.pipeline.ChunkSequence;
+import io.cinder.load.pipeline.EncodedChunk;
+import io.cinder.load.pipeline.ParquetChunks;
+import io.cinder.load.pipeline.RowEncoder;
+import io.cinder.load.pipeline.TaskWorkspace;
+import io.cinder.protocol.fileload.FileSplit;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.fileload.FileTaskResult;
+import io.cinder.protocol.fileload.FileTaskResult.InputError;
+import io.cinder.protocol.fileload.InputFile;
+import io.cinder.protocol.fileload.SourceFile;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.storage.segment.EncodedSegment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// Reads the files of one split a chunk at a time, and counts their rows. It blocks, and one thread uses it at a
+/// time.
+///
+/// An error in the input ends the split but not the task, because only the coordinator knows whether the split
+/// started at a real record boundary.
+final class SplitReader implements AutoCloseable {
+    private static final long UNKNOWN_OFFSET = -1;
+
+    private record SourceInput(FileSource source, SourceFile file) implements RandomAccessInput {
+        @Override
+        public long getSizeBytes() {
+            return file.sizeBytes();
+        }
+
+        @Override
+        public void readFully(long position, ByteBuffer target) throws IOException {
+            source.readRange(file, position, target);
+        }
+    }
+
+    private final FileTask.LoadSplit task;
+    private final FileSource source;
+    private final TaskWorkspace workspace;
+    private int fileIndex;
+    private @Nullable ChunkSequence chunks;
+    private long startOffset;
+    private long endOffset = UNKNOWN_OFFSET;
+    private long lineCount;
+    private LoadCounters counters;
+    private @Nullable InputError firstRejection;
+    private @Nullable InputError error;
+
+    /// Takes over `source`.
+    SplitReader(FileTask.LoadSplit task, FileSource source, int chunkBytes) {
+        this.task = task;
+        this.source = source;
+        this.workspace = new TaskWorkspace(chunkBytes);
+        this.startOffset = Objects.requireNonNullElse(task.recordOffset(), UNKNOWN_OFFSET);
+        this.counters = new LoadCounters(0, 0, 0, task.split().getSizeBytes());
+    }
+
+    boolean hasRemaining() {
+        return error == null && fileIndex < task.split().files().size();
+    }
+
+    boolean hasFailed() {
+        return error != null;
+    }
+
+    List<EncodedSegment> readSegments() {
+        InputFile file = task.split().files().get(fileIndex);
+        try {
+            ChunkSequence sequence = chunks != null ? chunks : openFile(file);
+            chunks = sequence;
+            if (!sequence.hasRemaining()) {
+                endOffset = sequence instanceof TextChunks text
+                        ? text.getEndOffset()
+                        : task.split().endOffset();
+                closeFile();
+                return List.of();
+            }
+            EncodedChunk chunk = sequence.readChunk(workspace);
+            countRows(file, chunk);
+            return chunk.segments();
+        } catch (CinderException failure) {
+            error = new InputError(file.source().uri(), 0, ": " + failure.getMessage());
+            return List.of();
+        } catch (IOException failure) {
+            throw new CinderException(
+                    ErrorCode.SOURCE_UNAVAILABLE,
+                    "Cannot read '%s': %s".formatted(file.source().uri(), failure),
+                    failure);
+        }
+    }
+
+    FileTaskResult.SplitLoaded createResult(long attemptId, List<NodeIncarnation> holders, List<Long> partitionKeys) {
+        return new FileTaskResult.SplitLoaded(
+                attemptId, holders, partitionKeys, startOffset, endOffset, lineCount, counters, firstRejection, error);
+    }
+
+    @Override
+    public void close() {
+        closeFile();
+        source.close();
+    }
+
+    private ChunkSequence openFile(InputFile file) throws IOException {
+        RowEncoder encoder = FileOptions.createEncoder(
+                task.spec().inputOptions().get(file.optionsIndex()),
+                task.table(),
+                file.source().uri());
+        var input = new SourceInput(source, file.source());
+        FileSplit split = task.split();
+        lineCount = 0;
+        if (encoder.getPlan().getOptions().format() == InputFormat.PARQUET) {
+            startOffset = split.startOffset();
+            return new ParquetChunks(encoder, input, split.startOffset(), split.endOffset());
+        }
+        var text = new TextChunks(encoder, input, split, task.recordOffset());
+        startOffset = text.getStartOffset();
+        lineCount = split.startOffset() == 0 ? text.getHeaderLineCount() : 0;
+        return text;
+    }
+
+    private void closeFile() {
+        if (chunks instanceof TextChunks text) {
+            text.close();
+        }
+        chunks = null;
+        fileIndex++;
+    }
+
+    private void countRows(InputFile file, EncodedChunk chunk) {
+        ParseResult result = chunk.parseResult();
+        if (firstRejection == null && !result.rejectedRows().isEmpty()) {
+            firstRejection = describeRow(file, result.rejectedRows().getFirst());
+        }
+        if (firstRejection != null && task.spec().maxFilterRatio() == 0) {
+            error = firstRejection;
+        } else if (result.fatalError() != null) {
+            error = describeRow(file, result.fatalError());
+        }
+        counters = counters.plus(chunk.countRows());
+        lineCount += result.lineCount();
+    }
+
+    private InputError describeRow(InputFile file, RejectedRow row) {
+        return new InputError(file.source().uri(), lineCount + row.line(), row.formatDetail());
+    }
+}

@@ -1,0 +1,132 @@
+package io.cinder.load.file;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.fileload.FileTaskResult;
+import io.cinder.protocol.fileload.StagePieces;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transport.Address;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/// One attempt at a split. It alternates between reading until its buffer is full and staging all of that buffer.
+/// It belongs to the event loop, and runs one worker task at a time.
+final class SplitTask {
+    /// Small enough that other requests on the connection wait only milliseconds.
+    private static final int MESSAGE_BYTES = 4 << 20;
+
+    /// A write may queue behind the holder's own tasks.
+    private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final NodeContext node;
+    private final FileTaskConfig config;
+    private final long attemptId;
+    private final FileTask.LoadSplit task;
+    private final BooleanSupplier isCancelled;
+    private final SplitReader reader;
+    private final PieceBuilder pieces;
+    private final Map<NodeId, NodeIncarnation> holders = new LinkedHashMap<>();
+    private final CompletableFuture<FileTaskResult> result = new CompletableFuture<>();
+    private CompletableFuture<?> staging = CompletableFuture.allOf();
+    private boolean draining;
+
+    private SplitTask(
+            NodeContext node,
+            FileTaskConfig config,
+            long attemptId,
+            FileTask.LoadSplit task,
+            FileSource source,
+            BooleanSupplier isCancelled) {
+        this.node = node;
+        this.config = config;
+        this.attemptId = attemptId;
+        this.task = task;
+        this.isCancelled = isCancelled;
+        this.reader = new SplitReader(task, source, config.chunkBytes());
+        this.pieces = new PieceBuilder(attemptId, task.table().schema());
+    }
+
+    static CompletableFuture<FileTaskResult> run(
+            NodeContext node,
+            FileTaskConfig config,
+            FileSource.Factory sources,
+            long attemptId,
+            FileTask.LoadSplit task,
+            BooleanSupplier isCancelled) {
+        return node.environment()
+                .workers()
+                .submit(
+                        WorkClass.BULK,
+                        () -> new SplitTask(
+                                node,
+                                config,
+                                attemptId,
+                                task,
+                                sources.openSource(task.spec().sourceProperties()),
+                                isCancelled))
+                .thenCompose(split -> {
+                    split.runNextStep();
+                    return split.result.whenComplete((_, _) -> split.reader.close());
+                });
+    }
+
+    private void runNextStep() {
+        Workers workers = node.environment().workers();
+        long bufferedBytes = reader.hasFailed() ? 0 : pieces.getBufferedBytes();
+        draining = bufferedBytes > 0 && (draining || bufferedBytes >= config.bufferBytes() || !reader.hasRemaining());
+        if (isCancelled.getAsBoolean()) {
+            result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, "The split is no longer needed"));
+        } else if (draining) {
+            // The next pieces are merged while the previous ones are in transit.
+            continueAfter(workers.submit(WorkClass.BULK, () -> pieces.takePieces(MESSAGE_BYTES))
+                    .thenAcceptBoth(staging, (taken, _) -> staging = stagePieces(taken)));
+        } else if (reader.hasRemaining()) {
+            continueAfter(workers.submit(WorkClass.BULK, () -> {
+                pieces.addSegments(reader.readSegments());
+                return Empty.INSTANCE;
+            }));
+        } else {
+            Futures.addCallback(
+                    staging,
+                    node.environment().scheduler(),
+                    _ -> result.complete(
+                            reader.createResult(attemptId, List.copyOf(holders.values()), pieces.getPartitionKeys())),
+                    result::completeExceptionally);
+        }
+    }
+
+    private void continueAfter(CompletableFuture<?> step) {
+        Futures.addCallback(step, node.environment().scheduler(), _ -> runNextStep(), result::completeExceptionally);
+    }
+
+    private CompletableFuture<?> stagePieces(List<StagePieces.Piece> taken) {
+        var request = new StagePieces(task.transactionId(), taken);
+        CompletableFuture<?> localCopy =
+                stageCopy(node.incarnation().nodeId(), node.rpc().getLocalAddress(), request);
+        NodeDescriptor backup = task.backupNode();
+        return backup == null
+                ? localCopy
+                : CompletableFuture.allOf(localCopy, stageCopy(backup.getId(), backup.address(), request));
+    }
+
+    private CompletableFuture<?> stageCopy(NodeId nodeId, Address address, StagePieces request) {
+        return node.rpc().call(address, request, STAGE_TIMEOUT).thenAccept(response -> {
+            if (!holders.computeIfAbsent(nodeId, _ -> response.holder()).equals(response.holder())) {
+                throw new CinderException(
+                        ErrorCode.STALE_INCARNATION, "nodeId=%s restarted and lost earlier pieces".formatted(nodeId));
+            }
+        });
+    }
+}

@@ -1,0 +1,105 @@
+package io.cinder.load.pipeline;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.InputChunk;
+import io.cinder.format.InputFormat;
+import io.cinder.format.InputOptions;
+import io.cinder.format.RecordSplitter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// The sequential steps of a [LoadPipeline]. Workers call it one at a time, in input order.
+///
+/// Text is hashed and cut into chunks. Parquet has its metadata at the end, so it is hashed and spooled, and then
+/// read a batch at a time.
+final class StreamReader implements Closeable {
+    /// The read-ahead of a Parquet reader.
+    private static final long PARQUET_READER_BYTES = 16 << 20;
+
+    /// @param encoding the work that may overlap the next step; null if there are no rows to load
+    /// @param hasMoreOutput the next step needs no input
+    /// @param retainedBytes the memory that the reader keeps until the next step
+    record Step(@Nullable Supplier<EncodedChunk> encoding, boolean isLast, boolean hasMoreOutput, long retainedBytes) {}
+
+    private final PipelineContext context;
+    private final boolean isParquet;
+    private final FingerprintHasher hasher;
+    private final ChunkReader chunkReader;
+    private long inputBytes;
+    private @Nullable RecordSplitter splitter;
+    private @Nullable SpoolFile spool;
+    private @Nullable ParquetChunks parquetChunks;
+
+    StreamReader(PipelineContext context, InputOptions options) {
+        this.context = context;
+        this.isParquet = options.format() == InputFormat.PARQUET;
+        this.hasher = new FingerprintHasher(options.getCanonicalForm());
+        this.chunkReader = new ChunkReader(options);
+    }
+
+    /// Releases `part`.
+    ///
+    /// @param encoder null to hash only
+    Step readPart(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
+        try {
+            return parquetChunks == null
+                    ? readInput(part, encoder, workspace)
+                    : readParquetChunk(parquetChunks, workspace);
+        } catch (IOException failure) {
+            throw new CinderException(ErrorCode.DISK_FAILURE, "Cannot spool the Parquet body: " + failure, failure);
+        } finally {
+            part.release();
+        }
+    }
+
+    InputSummary getSummary() {
+        return new InputSummary(hasher.getFingerprint(), inputBytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        chunkReader.close();
+        if (spool != null) {
+            spool.close();
+        }
+    }
+
+    private Step readInput(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) throws IOException {
+        if (encoder == null) {
+            splitter = null;
+        } else if (splitter == null && !isParquet) {
+            splitter = encoder.getPlan().createSplitter();
+        }
+        ChunkReader.Step step = chunkReader.readChunk(part.getBuffers(), part.isLast(), splitter, workspace);
+        ByteBuffer payload = step.payload();
+        inputBytes += payload.remaining();
+        context.config().checkInputSize(inputBytes);
+        hasher.addPayload(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining());
+        if (encoder != null && isParquet) {
+            if (spool == null) {
+                spool = context.createSpoolFile();
+            }
+            spool.appendBytes(payload);
+            if (step.isLast()) {
+                parquetChunks = new ParquetChunks(encoder, spool, 0, inputBytes);
+                return readParquetChunk(parquetChunks, workspace);
+            }
+        }
+        InputChunk chunk = step.chunk();
+        return new Step(
+                encoder == null || chunk == null ? null : () -> encoder.encodeChunk(chunk, workspace),
+                step.isLast(),
+                step.hasMoreOutput(),
+                step.retainedBytes());
+    }
+
+    private Step readParquetChunk(ParquetChunks chunks, TaskWorkspace workspace) throws IOException {
+        EncodedChunk chunk = chunks.hasRemaining() ? chunks.readChunk(workspace) : EncodedChunk.EMPTY;
+        return new Step(
+                () -> chunk, !chunks.hasRemaining(), chunks.hasRemaining(), Math.min(inputBytes, PARQUET_READER_BYTES));
+    }
+}

@@ -1,0 +1,22 @@
+package io.cinder.protocol.fileload;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.transport.TrafficClass;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/// Reads a staged piece. It fails with `CORRUPT_DATA` if `holder` has lost or damaged its copy.
+@TypeId(521)
+public record FetchPiece(NodeIncarnation holder, TransactionId transactionId, PieceId pieceId)
+        implements Request<FetchPiece.Response> {
+    /// @param bytes null if the attempt produced no such piece
+    public record Response(@Nullable ByteBuffer bytes, boolean hasNext) {}
+
+    @Override
+    public TrafficClass getTrafficClass() {
+        return TrafficClass.BULK;
+    }
+}

@@ -1,0 +1,30 @@
+package io.cinder.protocol.fileload;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// How to load a set of files.
+///
+/// @param inputOptions for each data description, under the names of a push's options
+/// @param sourceProperties the endpoint and credentials of an object store; empty for local files
+/// @param splitBytes the input of one task
+/// @param overwrite null to append
+public record FileLoadSpec(
+        List<Map<String, String>> inputOptions,
+        Map<String, String> sourceProperties,
+        double maxFilterRatio,
+        long splitBytes,
+        @Nullable Overwrite overwrite) {
+    /// Replaces whole partitions in the commit.
+    ///
+    /// @param unchangedSinceIndex the load fails if a partition has a commit after this log index; 0 stands for
+    ///     the index of the submission
+    public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {}
+
+    /// Omits the credentials.
+    @Override
+    public String toString() {
+        return "FileLoadSpec[inputOptions=%s, overwrite=%s]".formatted(inputOptions, overwrite);
+    }
+}

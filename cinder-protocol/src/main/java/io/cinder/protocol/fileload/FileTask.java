@@ -1,0 +1,45 @@
+package io.cinder.protocol.fileload;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.metadata.TableDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Work that the coordinator leader gives to a node.
+public sealed interface FileTask {
+    /// Parses, sorts and encodes a split, and stages its pieces on this node and on `backupNode`.
+    ///
+    /// @param recordOffset where the split's first record starts, or null if the node must guess that
+    @TypeId(1)
+    record LoadSplit(
+            TransactionId transactionId,
+            TableDefinition table,
+            FileLoadSpec spec,
+            FileSplit split,
+            @Nullable Long recordOffset,
+            @Nullable NodeDescriptor backupNode)
+            implements FileTask {}
+
+    /// Pulls the pieces of some tablets of one partition, and merges them into durable pending parts.
+    ///
+    /// @param revision identifies the choice of one attempt per split; a higher one supersedes it
+    @TypeId(2)
+    record MergeTablets(
+            TransactionId transactionId,
+            long revision,
+            TableSchema schema,
+            long partitionKey,
+            List<Bucket> buckets,
+            List<StagedSplit> splits)
+            implements FileTask {}
+
+    record Bucket(int index, TabletId tabletId) {}
+
+    /// @param holders each has all pieces of the attempt
+    record StagedSplit(long attemptId, List<NodeIncarnation> holders) {}
+}

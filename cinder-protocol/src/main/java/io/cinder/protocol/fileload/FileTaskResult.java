@@ -1,0 +1,44 @@
+package io.cinder.protocol.fileload;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The outcome of a [FileTask].
+public sealed interface FileTaskResult {
+    /// @param attemptId the ID of the task, under which its pieces are staged
+    /// @param startOffset where the first record of a byte range starts
+    /// @param endOffset where its last record ends; right only if `startOffset` is
+    /// @param error why the split stopped before its end
+    @TypeId(1)
+    record SplitLoaded(
+            long attemptId,
+            List<NodeIncarnation> holders,
+            List<Long> partitionKeys,
+            long startOffset,
+            long endOffset,
+            long lineCount,
+            LoadCounters counters,
+            @Nullable InputError firstRejection,
+            @Nullable InputError error)
+            implements FileTaskResult {}
+
+    /// @param manifests one for each tablet of the task; a tablet without rows has no segments
+    @TypeId(2)
+    record TabletsMerged(List<TabletManifest> manifests) implements FileTaskResult {}
+
+    /// Every holder answered that it has no intact copy of a piece of this attempt.
+    @TypeId(3)
+    record PiecesLost(long attemptId) implements FileTaskResult {}
+
+    /// @param line counts from 1 at the start of the file or range; 0 if the error has no line
+    /// @param detail the text that follows the position in a message
+    record InputError(String uri, long line, String detail) {
+        public String formatMessage(long precedingLineCount) {
+            return "File '" + uri + "'" + (line == 0 ? "" : ", line " + (precedingLineCount + line)) + detail;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.cinder.server.fileload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.load.file.FileLoadPlan;
+import io.cinder.load.file.FileSource;
+import io.cinder.load.transaction.TransactionFactory;
+import io.cinder.load.transaction.TransactionRequest;
+import io.cinder.protocol.fileload.FileLoadSpec;
+import io.cinder.protocol.fileload.FileLoadStatus;
+import io.cinder.protocol.fileload.ListFileLoads;
+import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.AbortTransaction;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.GetTransaction;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.server.sql.StatementContext;
+import io.cinder.server.sql.StatementExecutor;
+import io.cinder.server.sql.StatementResult;
+import io.cinder.sql.statement.FileLoadStatement;
+import io.cinder.sql.statement.QualifiedName;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Runs file load statements. The job itself belongs to the coordinator, and does not depend on this node.
+public final class FileLoadExecutor implements StatementExecutor<FileLoadStatement> {
+    private final TransactionFactory transactions;
+    private final FileSource.Factory sources;
+
+    public FileLoadExecutor(TransactionFactory transactions, FileSource.Factory sources) {
+        this.transactions = transactions;
+        this.sources = sources;
+    }
+
+    @Override
+    public StatementResult executeStatement(FileLoadStatement statement, StatementContext context) {
+        return switch (statement) {
+            case FileLoadStatement.LoadLabel load -> submitJob(load, context);
+            case FileLoadStatement.ShowLoad show ->
+                JobListing.createTable().createResult(listJobs(show.databaseName(), context), show.filter());
+            case FileLoadStatement.CancelLoad cancel -> cancelJobs(cancel, context);
+        };
+    }
+
+    private StatementResult submitJob(FileLoadStatement.LoadLabel load, StatementContext context) {
+        Label label = Label.parse(load.label().name());
+        var properties = new JobProperties(load.properties());
+        String databaseName = context.resolveDatabaseName(load.label().databaseName());
+        TableDescriptor table = context.readTable(new QualifiedName(databaseName, getTableName(load)));
+        FileLoadSpec.Overwrite overwrite = properties.createOverwrite(
+                load.descriptions(), table.getSchema().partitioning());
+        context.getAccount()
+                .checkPrivilege(overwrite == null ? Privilege.LOAD : Privilege.ADMIN, databaseName, table.getName());
+        if (!load.sourceProperties().isEmpty()) {
+            // The statement makes every node connect to an address of the user's choice.
+            context.getAccount().checkClusterAdministrator();
+        }
+
+        List<FileLoadPlan.DataDescription> descriptions = load.descriptions().stream()
+                .map(description -> new FileLoadPlan.DataDescription(
+                        description.patterns(), properties.resolveOptions(description)))
+                .toList();
+        FileLoadPlan plan;
+        try (FileSource source = sources.openSource(load.sourceProperties())) {
+            plan = FileLoadPlan.create(
+                    source,
+                    descriptions,
+                    table.definition(),
+                    overwrite == null ? "append" : "overwrite " + overwrite.partitionKeys());
+        }
+        var spec = new FileLoadSpec(
+                plan.inputOptions(),
+                load.sourceProperties(),
+                properties.getMaxFilterRatio(),
+                properties.chooseSplitBytes(plan.files()),
+                overwrite);
+        var request = new TransactionRequest(
+                databaseName, table.getName(), label, context.getAccount().name(), properties.getTimeout());
+        BeginTransaction begin = context.callOnEventLoop(
+                () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())));
+        context.callCoordinator(new SubmitFileLoad(UUID.randomUUID(), begin, spec, plan.files(), plan.fingerprint()));
+        return StatementResult.DONE;
+    }
+
+    private static String getTableName(FileLoadStatement.LoadLabel load) {
+        String name = load.descriptions().getFirst().tableName();
+        if (!load.descriptions().stream()
+                .allMatch(description -> description.tableName().equalsIgnoreCase(name))) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "A load into several tables is not supported: use one LOAD LABEL for each table");
+        }
+        return name;
+    }
+
+    private static List<FileLoadStatus> listJobs(@Nullable String databaseName, StatementContext context) {
+        DatabaseDescriptor database = context.readDatabase(databaseName);
+        return context.callCoordinator(new ListFileLoads(database.id())).jobs().stream()
+                .filter(job -> context.getAccount().hasPrivilege(Privilege.LOAD, database.name(), job.tableName()))
+                .toList();
+    }
+
+    /// Counts only the jobs that did abort, because a commit can come first.
+    private static StatementResult cancelJobs(FileLoadStatement.CancelLoad cancel, StatementContext context) {
+        List<FileLoadStatus> running = listJobs(cancel.databaseName(), context).stream()
+                .filter(job -> job.transaction().status() instanceof TransactionRecord.Running)
+                .toList();
+        var matches = (StatementResult.Rows) JobListing.createTable().createResult(running, cancel.filter());
+        long cancelledCount = 0;
+        while (matches.rows().hasNext()) {
+            var id = new TransactionId(
+                    (Long) requireNonNull(matches.rows().next().getFirst()));
+            context.callCoordinator(new AbortTransaction(
+                    id, "Cancelled by user '%s'".formatted(context.getAccount().name())));
+            TransactionRecord transaction =
+                    context.callCoordinator(new GetTransaction(id)).transaction();
+            cancelledCount += transaction != null && transaction.status() instanceof TransactionRecord.Aborted ? 1 : 0;
+        }
+        if (cancelledCount == 0) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "No running load matches the condition of CANCEL LOAD; SHOW LOAD lists their states");
+        }
+        return new StatementResult.Done(cancelledCount, "");
+    }
+}

@@ -1,0 +1,104 @@
+package io.cinder.server.fileload;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.cinder.core.schema.DataType;
+import io.cinder.protocol.fileload.FileLoadStatus;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.server.sql.ResultTable;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/// The columns of `SHOW LOAD`, with the names of Doris.
+final class JobListing {
+    /// Loading the splits takes about this share of a job's time, and merging them takes the rest.
+    private static final int SPLIT_PHASE_PERCENT = 90;
+
+    private JobListing() {}
+
+    static ResultTable<FileLoadStatus> createTable() {
+        return new ResultTable<FileLoadStatus>()
+                .addNumber("JobId", job -> job.transaction().id().value())
+                .addText("Label", job -> job.transaction().label())
+                .addText("State", JobListing::formatState)
+                .addText("Progress", JobListing::formatProgress)
+                .addText("Type", _ -> "BROKER")
+                .addText(
+                        "EtlInfo",
+                        job -> "unselected.rows=%d; dpp.abnorm.ALL=%d; dpp.norm.ALL=%d"
+                                .formatted(
+                                        job.progress().counters().unselectedRowCount(),
+                                        job.progress().counters().rejectedRowCount(),
+                                        countLoadedRows(job)))
+                .addText(
+                        "TaskInfo",
+                        job -> "table:%s; user:%s"
+                                .formatted(job.tableName(), job.transaction().userName()))
+                .addText(
+                        "ErrorMsg",
+                        job -> job.transaction().status() instanceof TransactionRecord.Aborted aborted
+                                ? aborted.reason()
+                                : null)
+                .addColumn(
+                        "CreateTime",
+                        DataType.ofDateTime(3),
+                        job -> toDateTime(job.transaction().beginEpochMillis()))
+                .addColumn("LoadFinishTime", DataType.ofDateTime(3), JobListing::findFinishTime)
+                .addText("JobDetails", JobListing::formatDetails)
+                .addNumber("TransactionId", job -> job.transaction().id().value());
+    }
+
+    private static String formatState(FileLoadStatus job) {
+        return switch (job.transaction().status()) {
+            case TransactionRecord.Committed _ -> "FINISHED";
+            case TransactionRecord.Aborted _ -> "CANCELLED";
+            default -> "LOADING";
+        };
+    }
+
+    private static String formatProgress(FileLoadStatus job) {
+        FileLoadStatus.Progress progress = job.progress();
+        long percent = job.transaction().status() instanceof TransactionRecord.Committed
+                ? 100
+                : SPLIT_PHASE_PERCENT * progress.completedBytes() / Math.max(1, progress.totalBytes());
+        return "%d%% (%d/%d)".formatted(percent, progress.completedSplitCount(), progress.splitCount());
+    }
+
+    private static long countLoadedRows(FileLoadStatus job) {
+        return job.transaction().status() instanceof TransactionRecord.Aborted
+                ? 0
+                : job.progress().counters().loadedRowCount();
+    }
+
+    private static String formatDetails(FileLoadStatus job) {
+        FileLoadStatus.Progress progress = job.progress();
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("FileNumber", progress.fileCount())
+                .put("FileSize", progress.totalBytes())
+                .put("LoadBytes", progress.completedBytes())
+                .put("BytesPerSecond", progress.completedBytes() * 1000 / Math.max(1, job.elapsedMillis()))
+                .put("LoadedRows", countLoadedRows(job))
+                .put("FilteredRows", progress.counters().rejectedRowCount())
+                .put("UnselectedRows", progress.counters().unselectedRowCount())
+                .put("RemovedRows", job.removedRowCount())
+                .put("Splits", progress.splitCount())
+                .put("CompletedSplits", progress.completedSplitCount())
+                .put("RepeatedSplits", progress.repeatedSplitCount())
+                .put("FirstRejectedRow", job.firstRejection())
+                .toString();
+    }
+
+    private static @Nullable LocalDateTime findFinishTime(FileLoadStatus job) {
+        return switch (job.transaction().status()) {
+            case TransactionRecord.Committed committed -> toDateTime(committed.commitEpochMillis());
+            case TransactionRecord.Aborted aborted -> toDateTime(aborted.abortEpochMillis());
+            default -> null;
+        };
+    }
+
+    private static LocalDateTime toDateTime(long epochMillis) {
+        return LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), ZoneOffset.UTC);
+    }
+}

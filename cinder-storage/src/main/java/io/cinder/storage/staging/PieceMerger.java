@@ -1,0 +1,123 @@
+package io.cinder.storage.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.fileload.FileTaskResult;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.replica.PartId;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.checkpoint.Checkpointer;
+import io.cinder.storage.compaction.MergerPool;
+import io.cinder.storage.log.LoggedSegment;
+import io.cinder.storage.repair.PeerClient;
+import io.cinder.storage.replica.LocalStorage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/// Turns the staged pieces of a file load into durable pending parts of this node. It belongs to the event loop.
+public final class PieceMerger {
+    /// Several times the jobs that can run at once, so that a deposed leader's task still meets the newer
+    /// revision.
+    private static final int MAX_REMEMBERED_JOB_COUNT = 256;
+
+    /// What this incarnation has merged of the newest revision of a job that it has seen.
+    private record JobProgress(
+            long revision, Map<TabletId, TabletManifest> manifests, Set<NodeIncarnation> failingHolders) {}
+
+    private final NodeContext context;
+    private final LocalStorage storage;
+    private final PeerClient peers;
+    private final Checkpointer checkpointer;
+    private final MergerPool mergers;
+    private final Cache<TransactionId, JobProgress> jobs = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_REMEMBERED_JOB_COUNT)
+            .build();
+
+    public PieceMerger(
+            NodeContext context,
+            LocalStorage storage,
+            PeerClient peers,
+            Checkpointer checkpointer,
+            MergerPool mergers) {
+        this.context = context;
+        this.storage = storage;
+        this.peers = peers;
+        this.checkpointer = checkpointer;
+        this.mergers = mergers;
+    }
+
+    /// Completes when the parts of all tablets of `task` are fsynced.
+    public CompletableFuture<FileTaskResult> mergeTablets(FileTask.MergeTablets task, BooleanSupplier isCancelled) {
+        JobProgress progress = jobs.asMap()
+                .merge(
+                        task.transactionId(),
+                        new JobProgress(task.revision(), new HashMap<>(), new HashSet<>()),
+                        (known, requested) -> requested.revision() > known.revision() ? requested : known);
+        CompletableFuture<?> merged = CompletableFuture.allOf();
+        for (FileTask.Bucket bucket : task.buckets()) {
+            merged = merged.thenCompose(_ -> isMerged(task, progress, bucket)
+                    ? CompletableFuture.allOf()
+                    : mergeTablet(task, progress, bucket, isCancelled));
+        }
+        return merged.thenCompose(_ -> checkpointer.makeStateDurable())
+                .<FileTaskResult>thenApply(_ -> new FileTaskResult.TabletsMerged(task.buckets().stream()
+                        .map(bucket -> requireNonNull(progress.manifests().get(bucket.tabletId())))
+                        .toList()))
+                .exceptionallyCompose(
+                        failure -> CinderException.from(failure) instanceof PieceReader.PiecesLostException lost
+                                ? CompletableFuture.completedFuture(new FileTaskResult.PiecesLost(lost.attemptId))
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private boolean isMerged(FileTask.MergeTablets task, JobProgress progress, FileTask.Bucket bucket) {
+        TabletManifest manifest = progress.manifests().get(bucket.tabletId());
+        return manifest != null
+                && (manifest.rowCount() == 0 || storage.pending().holdsWholePart(task.transactionId(), manifest));
+    }
+
+    private CompletableFuture<Void> mergeTablet(
+            FileTask.MergeTablets task, JobProgress progress, FileTask.Bucket bucket, BooleanSupplier isCancelled) {
+        storage.diskMonitor().checkSpaceForFileLoads();
+        var pieces = new PieceReader(context.incarnation(), peers, progress.failingHolders(), task, bucket.index());
+        var merge = new TabletMerge(storage, mergers, task.schema(), pieces, isCancelled);
+        return merge.start()
+                .thenAccept(outputs -> installPart(task, bucket, outputs))
+                .whenComplete((_, _) -> merge.close());
+    }
+
+    /// Never replaces a part that this node may have confirmed for the same or a newer revision.
+    private void installPart(FileTask.MergeTablets task, FileTask.Bucket bucket, List<TabletMerge.Output> outputs) {
+        JobProgress progress = jobs.getIfPresent(task.transactionId());
+        if (progress == null || progress.revision() != task.revision()) {
+            throw new CinderException(
+                    ErrorCode.TRANSACTION_ABORTED,
+                    "revision=%d of transactionId=%s is superseded".formatted(task.revision(), task.transactionId()));
+        }
+        if (isMerged(task, progress, bucket)) {
+            return;
+        }
+        var part = new PartId(task.transactionId(), bucket.tabletId());
+        storage.pending().removePart(part);
+        long rowCount = 0;
+        for (int index = 0; index < outputs.size(); index++) {
+            TabletMerge.Output output = outputs.get(index);
+            storage.pending().addSegment(new LoggedSegment(part, index, output.rowCount(), output.segment()));
+            rowCount += output.rowCount();
+        }
+        progress.manifests().put(bucket.tabletId(), new TabletManifest(bucket.tabletId(), outputs.size(), rowCount));
+    }
+}

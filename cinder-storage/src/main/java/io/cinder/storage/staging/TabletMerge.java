@@ -1,0 +1,113 @@
+package io.cinder.storage.staging;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.compaction.MergerPool;
+import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.segment.SegmentSource;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/// Merges the pieces of one tablet into a bounded number of segments on disk. It belongs to the event loop.
+///
+/// The replicas of a tablet must agree on the number of segments. It depends only on the sizes and the order of
+/// the pieces, so the limits here are constants and not settings.
+final class TabletMerge implements AutoCloseable {
+    /// The pieces of one merge are in memory.
+    private static final int MAX_GROUP_BYTES = 32 << 20;
+    private static final int MAX_GROUP_PIECE_COUNT = 128;
+
+    /// Compaction leaves this many segments alone.
+    private static final int MAX_SEGMENT_COUNT = 16;
+
+    /// A merge from disk holds one row group, about 1 MB, of each input.
+    private static final int MAX_FAN_IN = 64;
+
+    private final LocalStorage storage;
+    private final MergerPool mergers;
+    private final TableSchema schema;
+    private final PieceReader pieces;
+    private final BooleanSupplier isCancelled;
+    private final SegmentFileWriter writer;
+    private final CompletableFuture<List<Output>> result = new CompletableFuture<>();
+    private final List<Output> outputs = new ArrayList<>();
+    private List<SegmentSource> group = new ArrayList<>();
+    private long groupBytes;
+
+    record Output(StoredSegment segment, int rowCount) {}
+
+    TabletMerge(
+            LocalStorage storage,
+            MergerPool mergers,
+            TableSchema schema,
+            PieceReader pieces,
+            BooleanSupplier isCancelled) {
+        this.storage = storage;
+        this.mergers = mergers;
+        this.schema = schema;
+        this.pieces = pieces;
+        this.isCancelled = isCancelled;
+        this.writer = storage.directory().createWriter();
+    }
+
+    /// The segments stay pinned until [#close].
+    CompletableFuture<List<Output>> start() {
+        runNextStep();
+        return result;
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    private void runNextStep() {
+        boolean isGroupFull = groupBytes >= MAX_GROUP_BYTES || group.size() == MAX_GROUP_PIECE_COUNT;
+        if (isCancelled.getAsBoolean()) {
+            result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, "The merge is no longer needed"));
+        } else if (pieces.hasRemaining() && !isGroupFull) {
+            continueAfter(pieces.readPiece().thenAccept(piece -> piece.ifPresent(this::addPiece)));
+        } else if (!group.isEmpty()) {
+            List<SegmentSource> inputs = group;
+            group = new ArrayList<>();
+            groupBytes = 0;
+            continueAfter(mergeSources(inputs).thenAccept(outputs::add));
+        } else if (outputs.size() > MAX_SEGMENT_COUNT) {
+            // Merges the oldest outputs, which are the smallest, and no more of them than the limit requires.
+            int fanIn = Math.min(
+                    Math.clamp(Math.ceilDiv(outputs.size(), MAX_SEGMENT_COUNT), MAX_SEGMENT_COUNT, MAX_FAN_IN),
+                    outputs.size() - MAX_SEGMENT_COUNT + 1);
+            List<Output> oldest = outputs.subList(0, fanIn);
+            List<StoredSegment> inputs = List.copyOf(Lists.transform(oldest, Output::segment));
+            oldest.clear();
+            continueAfter(mergeSources(inputs).thenAccept(outputs::add));
+        } else {
+            result.complete(outputs);
+        }
+    }
+
+    private void continueAfter(CompletableFuture<?> step) {
+        Futures.addCallback(step, storage.getScheduler(), _ -> runNextStep(), result::completeExceptionally);
+    }
+
+    private void addPiece(ByteBuffer bytes) {
+        groupBytes += bytes.remaining();
+        group.add(SegmentSource.of(bytes));
+    }
+
+    private CompletableFuture<Output> mergeSources(List<? extends SegmentSource> sources) {
+        return storage.environment().workers().submit(WorkClass.BULK, () -> {
+            long rowCount = mergers.mergeLoadSegments(schema, sources, writer);
+            return new Output(writer.finishSegment(), Math.toIntExact(rowCount));
+        });
+    }
+}
