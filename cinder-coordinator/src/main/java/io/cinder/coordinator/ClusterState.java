@@ -6,6 +6,7 @@ import io.cinder.coordinator.catalog.SnapshotReader;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.ddl.CatalogCommands;
+import io.cinder.coordinator.ddl.SchemaChanges;
 import io.cinder.coordinator.fileload.FileLoadCommands;
 import io.cinder.coordinator.fileload.FileLoadJobs;
 import io.cinder.coordinator.label.LabelTable;
@@ -80,6 +81,7 @@ record ClusterState(
                 .registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
+        new SchemaChanges(catalog, nodes, feed).registerHandlers(handlers);
         new UserRegistry(store).registerHandlers(handlers);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);

@@ -29,6 +29,7 @@ import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CreatePartitions;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
@@ -140,7 +141,8 @@ final class CoordinatorFixture {
                 table.id(),
                 label == null ? null : new Label(label),
                 "root",
-                LOAD_TIMEOUT);
+                LOAD_TIMEOUT,
+                LoadSource.PUSH);
     }
 
     BeginTransaction.Started beginLoad(BeginTransaction request) {

@@ -12,8 +12,11 @@ import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.server.config.NodeOptions;
 import io.cinder.server.fileload.FileLoadExecutor;
+import io.cinder.server.history.LoadHistory;
+import io.cinder.server.history.RejectedRowLog;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
+import io.cinder.server.insert.InsertExecutor;
 import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.PushRoutes;
 import io.cinder.server.sql.CoordinatorExecutor;
@@ -29,10 +32,12 @@ import io.cinder.server.sql.UserExecutor;
 import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.FileLoadParser;
+import io.cinder.sql.statement.InsertParser;
 import io.cinder.sql.statement.NodeStatement;
 import io.cinder.sql.statement.QueryStatement;
 import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
+import io.cinder.sql.statement.ShowTransactionStatement;
 import io.cinder.sql.statement.UserParser;
 import io.cinder.storage.NodeRegistration;
 import io.cinder.storage.StorageConfig;
@@ -55,6 +60,7 @@ public final class NodeServer {
     private final StorageService storage;
     private final Loader loader;
     private final FileSource.Factory fileSources;
+    private final PushService pushes;
     private final DistributedQueryEngine engine;
 
     private NodeServer(ServerProcess process, NodeOptions options) {
@@ -66,6 +72,7 @@ public final class NodeServer {
         node = process.callOnEventLoop(() -> registerNode(process, options));
         storage = process.createOnEventLoop(() -> new StorageService(node, StorageConfig.DEFAULT, process.registry));
         loader = process.createOnEventLoop(() -> new Loader(node, loadConfig, process.registry));
+        pushes = process.createOnEventLoop(() -> new PushService(loader, process.registry));
         engine = process.createOnEventLoop(() ->
                 new DistributedQueryEngine(node, storage.getReplicaReader(), QueryConfig.DEFAULT, process.registry));
     }
@@ -124,13 +131,18 @@ public final class NodeServer {
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
+        statements.registerFamily(InsertParser::parseStatement, new InsertExecutor(pushes, queries));
+        var history = new LoadHistory(node, process.authenticator);
+        statements.registerFamily(ShowTransactionStatement::parseStatement, history);
+        engine.registerSystemTable(history.createSystemTable());
         new InformationSchema(engine, node.metadata(), process.authenticator).registerTables();
         return statements;
     }
 
     private void registerRoutes(Router router, StatementService statements) {
-        new PushRoutes(process.createOnEventLoop(() -> new PushService(loader, process.registry)))
-                .registerRoutes(router);
+        RejectedRowLog rejectedRows = process.createOnEventLoop(() -> new RejectedRowLog(node));
+        rejectedRows.registerRoutes(router);
+        new PushRoutes(pushes, rejectedRows).registerRoutes(router);
         new SqlRoutes(statements).registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);
     }

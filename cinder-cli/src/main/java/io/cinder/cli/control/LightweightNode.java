@@ -19,6 +19,7 @@ import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transport.Address;
 import io.cinder.protocol.transport.Transport;
 import io.cinder.protocol.user.UserAccount;
@@ -81,7 +82,13 @@ final class LightweightNode implements PublishSubscriber.Applier {
 
     CompletableFuture<BeginTransaction.Response> beginLoad(TableId tableId, @Nullable Label label) {
         return callLeader(new BeginTransaction(
-                context.incarnation(), ++requestCount, tableId, label, UserAccount.ROOT_NAME, TIMEOUT));
+                context.incarnation(),
+                ++requestCount,
+                tableId,
+                label,
+                UserAccount.ROOT_NAME,
+                TIMEOUT,
+                LoadSource.PUSH));
     }
 
     /// Begins and commits a load with a new label.

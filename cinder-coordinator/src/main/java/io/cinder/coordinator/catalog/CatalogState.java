@@ -88,6 +88,13 @@ public final class CatalogState {
         return table;
     }
 
+    public void replaceDefinition(TableState table, TableDefinition definition) {
+        var descriptor =
+                new TableDescriptor(table.getId(), table.getDescriptor().databaseId(), definition);
+        updateTable(table, table.getStored().withDescriptor(descriptor, store.getLogIndex()));
+        advanceVersion();
+    }
+
     void markTableDropped(TableState table) {
         updateTable(table, table.getStored().markDropped());
         advanceVersion();

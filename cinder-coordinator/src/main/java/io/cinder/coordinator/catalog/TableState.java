@@ -22,6 +22,10 @@ public final class TableState {
             return new Stored(descriptor, dropped, logIndex, removalCount, lastRemovalIndex);
         }
 
+        Stored withDescriptor(TableDescriptor newDescriptor, long logIndex) {
+            return new Stored(newDescriptor, dropped, logIndex, removalCount, lastRemovalIndex);
+        }
+
         Stored countRemoval(long logIndex) {
             return new Stored(descriptor, dropped, logIndex, removalCount + 1, logIndex);
         }

@@ -10,7 +10,7 @@ import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.util.Optional;
 
-/// Requires that the table, its schema and the touched partitions are still those for which the rows were encoded.
+/// Requires that the table and the touched partitions are still those for which the rows were encoded.
 public final class LayoutCondition implements CommitCondition {
     private final CatalogState catalog;
     private final TabletDirectory tablets;
@@ -28,7 +28,8 @@ public final class LayoutCondition implements CommitCondition {
             return Optional.of("The table with tableId=%s was dropped during the load".formatted(tableId));
         }
         int schemaVersion = table.get().getDescriptor().getSchema().version();
-        if (schemaVersion != commit.schemaVersion()) {
+        // Schema changes only add and drop columns, so the rows of every earlier version are still valid.
+        if (commit.schemaVersion() < 1 || commit.schemaVersion() > schemaVersion) {
             return Optional.of("The rows were encoded with schemaVersion=%d, but the table now has schemaVersion=%d"
                     .formatted(commit.schemaVersion(), schemaVersion));
         }

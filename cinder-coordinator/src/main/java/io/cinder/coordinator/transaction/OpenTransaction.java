@@ -19,6 +19,7 @@ public record OpenTransaction(
                 request.tableId(),
                 request.label(),
                 request.userName(),
+                request.source(),
                 request.loader().nodeId(),
                 beginEpochMillis,
                 status);

@@ -73,6 +73,35 @@ public final class TransactionHistory {
         return records.findValue(transactionId.value()).map(ClosedTransaction::record);
     }
 
+    /// Returns the newest records with IDs below `beforeId`, in ascending order; at least one unless there are none.
+    List<TransactionRecord> readRecordsBefore(long beforeId, int maxCount) {
+        long lastId = findLastIdBefore(beforeId);
+        var page = new ArrayList<TransactionRecord>();
+        records.scanValues(
+                Math.max(lastId - maxCount, expiredThroughId.getValue()) + 1,
+                Math.min(lastId + 1, beforeId),
+                closed -> page.add(closed.record()));
+        return page;
+    }
+
+    /// Bisects, because the store scans only forwards and each cluster epoch leaves a gap in the IDs.
+    private long findLastIdBefore(long beforeId) {
+        long lowId = expiredThroughId.getValue();
+        long highId = beforeId;
+        while (highId - lowId > 1) {
+            long middleId = lowId + (highId - lowId) / 2;
+            var found = new ArrayList<TransactionId>();
+            records.scanValues(
+                    middleId, highId, closed -> !found.add(closed.record().id()));
+            if (found.isEmpty()) {
+                highId = middleId;
+            } else {
+                lowId = found.getFirst().value();
+            }
+        }
+        return lowId;
+    }
+
     /// Returns the closed attempt at `label` that began last.
     Optional<TransactionRecord> findLastAttempt(DatabaseId databaseId, Label label) {
         List<TransactionId> attemptIds = scanIndex(databaseId, label.text() + LABEL_TERMINATOR, Integer.MAX_VALUE);

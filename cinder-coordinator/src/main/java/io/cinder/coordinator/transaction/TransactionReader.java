@@ -13,8 +13,10 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.ListTransactions;
+import io.cinder.protocol.transaction.ScanTransactions;
 import io.cinder.protocol.transaction.TransactionRecord;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -41,6 +43,7 @@ public final class TransactionReader {
         handlers.addRead(GetLabelState.class, this::getLabelState);
         handlers.addRead(GetTransaction.class, this::getTransaction);
         handlers.addRead(ListTransactions.class, this::listTransactions);
+        handlers.addRead(ScanTransactions.class, this::scanTransactions);
         handlers.addRead(ResolvePendingParts.class, this::resolvePendingParts);
     }
 
@@ -80,6 +83,17 @@ public final class TransactionReader {
         return new ListTransactions.Response(Stream.concat(running, closed)
                 .sorted(LABEL_ORDER)
                 .limit(request.limit())
+                .toList());
+    }
+
+    private ScanTransactions.Response scanTransactions(ScanTransactions request) {
+        List<TransactionRecord> closed = history.readRecordsBefore(request.beforeId(), ListTransactions.MAX_LIMIT);
+        long firstId = closed.isEmpty() ? 0 : closed.getFirst().id().value();
+        Stream<TransactionRecord> running = transactions.getTransactions().stream()
+                .map(open -> open.toRecord(new TransactionRecord.Running()))
+                .filter(record -> record.id().value() > firstId && record.id().value() < request.beforeId());
+        return new ScanTransactions.Response(Stream.concat(running, closed.stream())
+                .sorted(Comparator.comparing(TransactionRecord::id).reversed())
                 .toList());
     }
 

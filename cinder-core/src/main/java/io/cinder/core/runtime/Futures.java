@@ -2,6 +2,7 @@ package io.cinder.core.runtime;
 
 import io.cinder.core.error.CinderException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,15 @@ public final class Futures {
     public static <T extends @Nullable Object> CompletableFuture<T> callOnEventLoop(
             Scheduler scheduler, Supplier<CompletableFuture<T>> operation) {
         return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, scheduler);
+    }
+
+    /// Blocks for the result of `future`, or throws its failure as a `CinderException`. Not for the event loop.
+    public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException failure) {
+            throw CinderException.from(failure);
+        }
     }
 
     /// Calls `onSuccess` or `onFailure` on the thread that completes `future`.

@@ -2,6 +2,7 @@ package io.cinder.core.schema;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The columns of a table, and the rules that place and order its rows.
@@ -36,6 +37,28 @@ public record TableSchema(
         return columns.stream()
                 .filter(column -> column.name().equalsIgnoreCase(name))
                 .findFirst();
+    }
+
+    /// Returns the ID for the next added column. Every column of this and of earlier versions has a lower ID, because
+    /// an addition raises this number and a drop leaves it unchanged.
+    public int getNextColumnId() {
+        return columns.size() + version;
+    }
+
+    /// Returns the next version, which ends with `column` under a new ID.
+    public TableSchema addColumn(Column column) {
+        var added =
+                new Column(getNextColumnId(), column.name(), column.type(), column.nullable(), column.defaultValue());
+        return createNextVersion(Stream.concat(columns.stream(), Stream.of(added)));
+    }
+
+    public TableSchema dropColumn(int columnId) {
+        return createNextVersion(columns.stream().filter(column -> column.id() != columnId));
+    }
+
+    private TableSchema createNextVersion(Stream<Column> newColumns) {
+        return new TableSchema(
+                version + 1, newColumns.toList(), sortColumnIds, hashColumnIds, bucketCount, partitioning);
     }
 
     public List<DataType> getColumnTypes() {

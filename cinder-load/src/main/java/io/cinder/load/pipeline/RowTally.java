@@ -10,8 +10,8 @@ import java.util.List;
 
 /// Counts the rows of one input, in input order, and applies its tolerance for invalid rows. Not thread-safe.
 public final class RowTally {
-    /// Enough to show a pattern, and small enough for every response.
-    private static final int MAX_REPORTED_ROW_COUNT = 10;
+    /// Enough to show each kind of mistake in an input, in about 20 KB.
+    private static final int MAX_REPORTED_ROW_COUNT = 100;
 
     private final double maxFilterRatio;
     private final List<RejectedRow> rejectedRows = new ArrayList<>();

@@ -76,7 +76,12 @@ final class PushAttempt {
                         ErrorCode.TIMEOUT,
                         "The load did not finish within timeout=%d seconds".formatted(timeout.toSeconds()))));
         var transactionRequest = new TransactionRequest(
-                request.databaseName(), request.tableName(), request.label(), request.userName(), timeout);
+                request.databaseName(),
+                request.tableName(),
+                request.label(),
+                request.userName(),
+                timeout,
+                request.source());
         continueWith(
                 pipeline.start(() -> Futures.addCallback(
                         loader.transactions().beginTransaction(transactionRequest),

@@ -71,7 +71,8 @@ public final class TransactionFactory {
                 tableId,
                 request.label(),
                 request.userName(),
-                request.timeout());
+                request.timeout(),
+                request.source());
     }
 
     /// Reads the state of a label linearizably.

@@ -1,6 +1,7 @@
 package io.cinder.load.transaction;
 
 import io.cinder.core.id.Label;
+import io.cinder.protocol.transaction.LoadSource;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -9,4 +10,9 @@ import org.jspecify.annotations.Nullable;
 /// @param label null for a load that stores no label
 /// @param timeout the coordinator aborts the transaction after this time
 public record TransactionRequest(
-        String databaseName, String tableName, @Nullable Label label, String userName, Duration timeout) {}
+        String databaseName,
+        String tableName,
+        @Nullable Label label,
+        String userName,
+        Duration timeout,
+        LoadSource source) {}

@@ -22,7 +22,8 @@ public record BeginTransaction(
         TableId tableId,
         @Nullable Label label,
         String userName,
-        Duration timeout)
+        Duration timeout,
+        LoadSource source)
         implements Command<BeginTransaction.Response> {
     public sealed interface Response {}
 

@@ -15,6 +15,7 @@ public record TransactionRecord(
         TableId tableId,
         @Nullable Label label,
         String userName,
+        LoadSource source,
         NodeId loaderNodeId,
         long beginEpochMillis,
         Status status) {

@@ -19,6 +19,7 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.GetTransaction;
+import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.server.sql.StatementContext;
@@ -84,7 +85,12 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 properties.chooseSplitBytes(plan.files()),
                 overwrite);
         var request = new TransactionRequest(
-                databaseName, table.getName(), label, context.getAccount().name(), properties.getTimeout());
+                databaseName,
+                table.getName(),
+                label,
+                context.getAccount().name(),
+                properties.getTimeout(),
+                LoadSource.FILE_LOAD);
         BeginTransaction begin = context.callOnEventLoop(
                 () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())));
         context.callCoordinator(new SubmitFileLoad(UUID.randomUUID(), begin, spec, plan.files(), plan.fingerprint()));

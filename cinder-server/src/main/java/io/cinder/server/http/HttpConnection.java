@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
@@ -62,6 +63,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.dispatcher = dispatcher;
         this.clientAddress = NetUtil.toSocketAddressString(channel.remoteAddress());
+    }
+
+    boolean usesTls() {
+        return channel.pipeline().get(SslHandler.class) != null;
     }
 
     String getClientAddress() {

@@ -88,6 +88,12 @@ public final class HttpExchange {
         return lengthBytes < 0 ? OptionalLong.empty() : OptionalLong.of(lengthBytes);
     }
 
+    /// Returns the scheme and authority at which the client reached this server.
+    public String getBaseUrl() {
+        return (connection.usesTls() ? "https://" : "http://")
+                + findHeader("host").orElse("localhost");
+    }
+
     public String getClientAddress() {
         return connection.getClientAddress();
     }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /// The JSON bodies of the push endpoints, with the field names of Doris and StarRocks.
 final class PushResponses {
     private static final long NO_TRANSACTION_ID = -1;
+    /// Clients log whole responses. `ErrorURL` has more rows.
+    private static final int MAX_INLINE_REJECTED_ROWS = 10;
 
     private PushResponses() {}
 
@@ -56,6 +58,7 @@ final class PushResponses {
             fields.put(
                     "RejectedRows",
                     report.rejectedRows().stream()
+                            .limit(MAX_INLINE_REJECTED_ROWS)
                             .map(PushResponses::formatRejectedRow)
                             .toList());
         }

@@ -10,10 +10,12 @@ import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.user.Privilege;
+import io.cinder.server.history.RejectedRowLog;
 import io.cinder.server.http.HttpErrors;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -22,9 +24,11 @@ public final class PushRoutes {
     private static final int HTTP_OK = 200;
 
     private final PushService pushes;
+    private final RejectedRowLog rejectedRows;
 
-    public PushRoutes(PushService pushes) {
+    public PushRoutes(PushService pushes, RejectedRowLog rejectedRows) {
         this.pushes = pushes;
+        this.rejectedRows = rejectedRows;
     }
 
     public void registerRoutes(Router router) {
@@ -56,8 +60,10 @@ public final class PushRoutes {
         if (exchange.findHeader("expect").isEmpty()) {
             body.resumeReading();
         }
-        var _ = pushes.startPush(request, body.getQueue())
-                .thenAccept(report -> sendReport(exchange, dialect, label.text(), report));
+        var _ = pushes.startPush(request, body.getQueue()).thenAccept(report -> {
+            rejectedRows.recordPush(request, report);
+            sendReport(exchange, dialect, label.text(), report);
+        });
     }
 
     private static Optional<String> findLabel(HttpExchange exchange, InputDialect dialect) {
@@ -72,7 +78,13 @@ public final class PushRoutes {
                 dialect == InputDialect.NATIVE && report.outcome() instanceof PushOutcome.Failed(CinderException error)
                         ? HttpErrors.getStatus(error.getCode())
                         : HTTP_OK;
-        exchange.sendJson(status, PushResponses.formatReport(label, report));
+        Map<String, Object> fields = PushResponses.formatReport(label, report);
+        if (!report.rejectedRows().isEmpty()) {
+            fields.put(
+                    "ErrorURL",
+                    exchange.getBaseUrl() + RejectedRowLog.formatTarget(exchange.getPathParameter("database"), label));
+        }
+        exchange.sendJson(status, fields);
     }
 
     private void sendLabelState(HttpExchange exchange) {

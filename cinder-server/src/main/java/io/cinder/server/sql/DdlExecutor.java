@@ -3,6 +3,7 @@ package io.cinder.server.sql;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.ddl.DdlCommand;
@@ -11,11 +12,14 @@ import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.sql.statement.DdlStatement;
 import io.cinder.sql.statement.PartitionNames;
 import io.cinder.sql.statement.QualifiedName;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
@@ -45,6 +49,7 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                         authorizeTable(create.table(), context),
                         copyDefinition(create, context),
                         create.ifNotExists());
+            case DdlStatement.AlterColumns alter -> createColumnChanges(alter, requestId, context);
             case DdlStatement.DropTable drop ->
                 new DropTable(
                         requestId,
@@ -69,6 +74,23 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                         drop.ifExists(),
                         drop.force());
         };
+    }
+
+    private static DdlCommand createColumnChanges(
+            DdlStatement.AlterColumns statement, UUID requestId, StatementContext context) {
+        authorizeTable(statement.table(), context);
+        TableDescriptor table = context.readTable(statement.table());
+        ZoneId zone = table.definition().getTimeZone();
+        List<AlterColumns.Change> changes = new ArrayList<>();
+        for (DdlStatement.ColumnChange change : statement.changes()) {
+            changes.add(
+                    switch (change) {
+                        case DdlStatement.AddColumn add ->
+                            new AlterColumns.Add(ColumnDefaults.normalizeColumn(add.column(), zone), add.comment());
+                        case DdlStatement.DropColumn drop -> new AlterColumns.Drop(drop.name());
+                    });
+        }
+        return new AlterColumns(requestId, table.id(), changes);
     }
 
     private static String authorizeDatabase(String databaseName, StatementContext context) {

@@ -4,7 +4,7 @@ import static io.cinder.core.schema.DataType.BIGINT;
 import static io.cinder.core.schema.DataType.DATETIME;
 import static io.cinder.core.schema.DataType.STRING;
 
-import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -12,7 +12,6 @@ import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryEngine;
 import io.cinder.server.security.Authenticator;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -141,7 +140,7 @@ public final class InformationSchema {
         var definition = new ResultTable<String>()
                 .addNulls(STRING, textColumnNames.split(" "))
                 .addNulls(BIGINT, numberColumnNames);
-        engine.registerSystemTable(new ListingTable<>(name, definition, _ -> List.of()));
+        engine.registerSystemTable(new ListingTable<>(name, definition, (_, _) -> Stream.empty()));
     }
 
     private void registerColumnTable(
@@ -157,16 +156,10 @@ public final class InformationSchema {
 
     private <T> void registerTable(
             String name, ResultTable<T> definition, BiFunction<Catalog, UserAccount, List<T>> lister) {
-        engine.registerSystemTable(new ListingTable<>(name, definition, session -> {
-            try {
-                return lister.apply(
-                        metadata.takeSnapshot(List.of(), session.timeout())
-                                .join()
-                                .catalog(),
-                        authenticator.getAccount(session.user()).join());
-            } catch (CompletionException failure) {
-                throw CinderException.from(failure);
-            }
+        engine.registerSystemTable(new ListingTable<>(name, definition, (session, _) -> {
+            Catalog catalog = Futures.awaitResult(metadata.takeSnapshot(List.of(), session.timeout()))
+                    .catalog();
+            return lister.apply(catalog, Futures.awaitResult(authenticator.getAccount(session.user()))).stream();
         }));
     }
 }

@@ -6,11 +6,15 @@ import io.cinder.query.SystemTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// A table of `information_schema` that has one row per element of a list.
-public record ListingTable<T>(String name, ResultTable<T> definition, Function<QuerySession, List<T>> lister)
+/// A table of `information_schema` that has one row per element of a stream.
+///
+/// @param lister gets the arguments of [#readRows]
+public record ListingTable<T>(
+        String name, ResultTable<T> definition, BiFunction<QuerySession, Map<String, Object>, Stream<T>> lister)
         implements SystemTable {
     @Override
     public String getDatabaseName() {
@@ -29,6 +33,8 @@ public record ListingTable<T>(String name, ResultTable<T> definition, Function<Q
 
     @Override
     public Iterator<List<@Nullable Object>> readRows(QuerySession session, Map<String, Object> equalityFilters) {
-        return definition.computeRows(lister.apply(session)).iterator();
+        return lister.apply(session, equalityFilters)
+                .map(definition::computeRow)
+                .iterator();
     }
 }

@@ -26,19 +26,28 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
-        QueryResult result = startQuery(statement, context);
-        long maxRowCount = context.getSession().getVariables().getSelectLimit();
+        return readRows(statement, context.getSession().getVariables().getSelectLimit(), context);
+    }
+
+    /// Starts a query that is closed when the statement of `context` ends.
+    public StatementResult.Rows readRows(QueryStatement statement, long maxRowCount, StatementContext context) {
+        QueryResult result = startQuery((statement.explain() ? "EXPLAIN " : "") + statement.sql(), context);
+        context.addCleanupAction(result::close);
         return new StatementResult.Rows(
                 result.getColumns(), new RowIterator(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
     }
 
-    /// Starts a query whose result is closed when the statement of `context` ends.
-    public QueryResult startQuery(QueryStatement statement, StatementContext context) {
-        String sql = SessionReferences.replaceReferences(statement.sql(), new SessionResolver(context.getSession()));
-        QueryResult result = engine.executeQuery(
-                statement.explain() ? "EXPLAIN " + sql : sql, List.of(), createQuerySession(context));
-        context.addCleanupAction(result::close);
-        return result;
+    /// Returns the value of a scalar expression, or empty for NULL.
+    public Optional<Object> evaluateExpression(String expression, StatementContext context) {
+        try (QueryResult result = startQuery("SELECT (" + expression + ") AS `value`", context)) {
+            return Optional.ofNullable(new RowIterator(result, 1).next().getFirst());
+        }
+    }
+
+    private QueryResult startQuery(String sql, StatementContext context) {
+        String resolvedSql = SessionReferences.replaceReferences(
+                DriverMetadataQueries.rewriteQuery(sql), new SessionResolver(context.getSession()));
+        return engine.executeQuery(resolvedSql, List.of(), createQuerySession(context));
     }
 
     private static QuerySession createQuerySession(StatementContext context) {
@@ -66,6 +75,10 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         public Optional<String> findFunctionLiteral(String name) {
             return switch (name) {
                 case "connection_id" -> Optional.of(SqlText.formatLiteral(session.getId()));
+                case "database", "schema" ->
+                    Optional.of("CAST(%s AS CHAR)".formatted(SqlText.formatLiteral(session.getDatabaseName())));
+                case "user", "current_user", "session_user" ->
+                    Optional.of(SqlText.quoteString(session.getLoginAccount().name() + "@%"));
                 case "version" -> Optional.of(getVariableLiteral("version"));
                 default -> Optional.empty();
             };

@@ -5,11 +5,13 @@ import io.cinder.query.ResultColumn;
 import io.cinder.sql.statement.RowFilter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Declares the columns of a listing, each with the function that computes it from an element.
@@ -44,26 +46,29 @@ public final class ResultTable<T> {
         return List.copyOf(columns);
     }
 
-    List<List<@Nullable Object>> computeRows(Collection<? extends T> elements) {
-        List<List<@Nullable Object>> rows = new ArrayList<>();
-        for (T element : elements) {
-            List<@Nullable Object> row = new ArrayList<>();
-            accessors.forEach(accessor -> row.add(accessor.apply(element)));
-            rows.add(row);
-        }
-        return rows;
+    List<@Nullable Object> computeRow(T element) {
+        List<@Nullable Object> row = new ArrayList<>();
+        accessors.forEach(accessor -> row.add(accessor.apply(element)));
+        return row;
+    }
+
+    /// Consumes `elements` while the result is sent.
+    public StatementResult streamResult(Stream<? extends T> elements) {
+        return wrapRows(elements.map(this::computeRow).iterator());
     }
 
     public StatementResult createResult(Collection<? extends T> elements) {
-        return wrapRows(computeRows(elements));
+        return streamResult(elements.stream());
     }
 
     public StatementResult createResult(Collection<? extends T> elements, RowFilter filter) {
-        return wrapRows(
-                filter.selectRows(columns.stream().map(ResultColumn::name).toList(), computeRows(elements)));
+        List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
+        return wrapRows(filter.selectRows(
+                        columnNames, elements.stream().map(this::computeRow).toList())
+                .iterator());
     }
 
-    private StatementResult wrapRows(List<List<@Nullable Object>> rows) {
-        return new StatementResult.Rows(getColumns(), rows.iterator(), OptionalLong.empty());
+    private StatementResult wrapRows(Iterator<List<@Nullable Object>> rows) {
+        return new StatementResult.Rows(getColumns(), rows, OptionalLong.empty());
     }
 }

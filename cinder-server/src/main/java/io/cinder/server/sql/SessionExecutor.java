@@ -6,7 +6,6 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.protocol.user.UserAccount;
-import io.cinder.sql.statement.QueryStatement;
 import io.cinder.sql.statement.RowFilter;
 import io.cinder.sql.statement.SessionStatement;
 import io.cinder.sql.statement.Token;
@@ -25,9 +24,9 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
             Pattern.compile("(?i)identified|password|secret|jaas|token|_key\\b");
 
     private final SessionRegistry sessions;
-    private final StatementExecutor<QueryStatement> queryExecutor;
+    private final QueryExecutor queryExecutor;
 
-    public SessionExecutor(SessionRegistry sessions, StatementExecutor<QueryStatement> queryExecutor) {
+    public SessionExecutor(SessionRegistry sessions, QueryExecutor queryExecutor) {
         this.sessions = sessions;
         this.queryExecutor = queryExecutor;
     }
@@ -68,10 +67,10 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
         if (constant && tokens.peekToken().kind() != Token.Kind.SYSTEM_VARIABLE) {
             return tokens.accept("DEFAULT", "NULL") ? null : tokens.parseConstant();
         }
-        var query = new QueryStatement(false, "SELECT (" + expression + ")");
-        var rows = ((StatementResult.Rows) queryExecutor.executeStatement(query, context)).rows();
-        Object value = rows.hasNext() ? rows.next().get(0) : null;
-        return value == null ? null : Values.formatValue(value);
+        return queryExecutor
+                .evaluateExpression(expression, context)
+                .map(Values::formatValue)
+                .orElse(null);
     }
 
     private static StatementResult showVariables(SessionVariables variables, RowFilter filter) {

@@ -105,15 +105,28 @@ public final class StatementContext {
         } catch (ExecutionException failure) {
             throw CinderException.from(failure);
         } catch (TimeoutException _) {
-            throw new CinderException(
-                    ErrorCode.TIMEOUT,
-                    "The statement exceeded its timeout of %d ms; a change that it requested may still take effect"
-                            .formatted(
-                                    session.getVariables().getStatementTimeout().toMillis()));
+            throw createTimeoutError();
         } catch (InterruptedException interruption) {
             Thread.currentThread().interrupt();
             throw CinderException.from(interruption);
         }
+    }
+
+    /// Throws if the statement has been cancelled or has timed out.
+    public void checkNotCancelled() {
+        if (cancellation.isDone()) {
+            throw cancellation.join();
+        }
+        if (getRemainingTime().isZero()) {
+            throw createTimeoutError();
+        }
+    }
+
+    private CinderException createTimeoutError() {
+        return new CinderException(
+                ErrorCode.TIMEOUT,
+                "The statement exceeded its timeout of %d ms; a change that it requested may still take effect"
+                        .formatted(session.getVariables().getStatementTimeout().toMillis()));
     }
 
     /// Starts `operation` on the event loop, and waits for its result.

@@ -3,8 +3,8 @@ package io.cinder.server.sql;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
+import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TypeKind;
-import io.cinder.sql.statement.TableComments;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableComments;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.user.UserAccount;
-import io.cinder.sql.statement.TableComments;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

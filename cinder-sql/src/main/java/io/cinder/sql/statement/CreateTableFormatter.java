@@ -2,6 +2,7 @@ package io.cinder.sql.statement;
 
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
 import java.util.List;
 import java.util.Locale;

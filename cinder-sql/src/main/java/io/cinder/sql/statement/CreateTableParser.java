@@ -5,6 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.TypeKind;
 import java.util.ArrayList;

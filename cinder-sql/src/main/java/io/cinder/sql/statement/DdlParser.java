@@ -37,7 +37,7 @@ public final class DdlParser {
             return Optional.of(new DdlStatement.TruncateTable(
                     tokens.parseQualifiedName(), parsePartitionNames(tokens), tokens.accept("FORCE")));
         }
-        return tokens.accept("ALTER TABLE") ? parseDropPartition(tokens) : Optional.empty();
+        return tokens.accept("ALTER TABLE") ? parseAlterTable(tokens) : Optional.empty();
     }
 
     private static DdlStatement parseCreateTable(TokenCursor tokens) {
@@ -58,14 +58,38 @@ public final class DdlParser {
                 : tokens.parseList(tokens::parseIdentifier);
     }
 
-    private static Optional<DdlStatement> parseDropPartition(TokenCursor tokens) {
+    private static Optional<DdlStatement> parseAlterTable(TokenCursor tokens) {
         QualifiedName table = tokens.parseQualifiedName();
+        if (tokens.isAt("ADD COLUMN") || tokens.isAt("DROP COLUMN")) {
+            return Optional.of(new DdlStatement.AlterColumns(
+                    table,
+                    tokens.parseList(() -> parseColumnChanges(tokens)).stream()
+                            .flatMap(List::stream)
+                            .toList()));
+        }
         if (!tokens.accept("DROP PARTITION")) {
             return Optional.empty();
         }
         boolean ifExists = tokens.accept("IF EXISTS");
         return Optional.of(
                 new DdlStatement.DropPartition(table, tokens.parseIdentifier(), ifExists, tokens.accept("FORCE")));
+    }
+
+    private static List<DdlStatement.ColumnChange> parseColumnChanges(TokenCursor tokens) {
+        if (tokens.accept("DROP COLUMN")) {
+            return List.of(new DdlStatement.DropColumn(tokens.parseIdentifier()));
+        }
+        tokens.expect("ADD COLUMN", "DROP COLUMN");
+        return tokens.isAt("(")
+                ? tokens.parseParenthesizedList(() -> parseAddedColumn(tokens))
+                : List.of(parseAddedColumn(tokens));
+    }
+
+    private static DdlStatement.ColumnChange parseAddedColumn(TokenCursor tokens) {
+        var change = new DdlStatement.AddColumn(
+                ColumnParser.parseColumn(tokens, 0), tokens.accept("COMMENT") ? tokens.parseString() : null);
+        tokens.refuse("a column is added last, so that the fields of CSV loads keep their columns", "FIRST", "AFTER");
+        return change;
     }
 
     private static void checkObjectName(String kind, String name) {

@@ -1,8 +1,10 @@
 package io.cinder.sql.statement;
 
+import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// A statement that changes the catalog or removes partitions. `force` also aborts prepared transactions.
 public sealed interface DdlStatement {
@@ -21,6 +23,14 @@ public sealed interface DdlStatement {
             implements DdlStatement {}
 
     record CreateTableLike(QualifiedName table, boolean ifNotExists, QualifiedName source) implements DdlStatement {}
+
+    record AlterColumns(QualifiedName table, List<ColumnChange> changes) implements DdlStatement {}
+
+    sealed interface ColumnChange {}
+
+    record AddColumn(Column column, @Nullable String comment) implements ColumnChange {}
+
+    record DropColumn(String name) implements ColumnChange {}
 
     record DropTable(QualifiedName table, boolean ifExists, boolean force) implements DdlStatement {}
 

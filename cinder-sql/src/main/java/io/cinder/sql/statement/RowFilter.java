@@ -73,13 +73,13 @@ public final class RowFilter {
         if (!tokens.accept("LIKE")) {
             throw tokens.createError("=, !=, LIKE or IN");
         }
-        Pattern pattern = compileLikePattern(tokens.parseString());
+        Pattern pattern = compileLikePattern(tokens.parseString(), Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
         return text -> pattern.matcher(text).matches() != negated;
     }
 
     /// Each `%` starts an atomic group: the earliest match of a run is always sufficient, and backtracking into it
     /// would take exponential time.
-    private static Pattern compileLikePattern(String like) {
+    static Pattern compileLikePattern(String like, int regexFlags) {
         var regex = new StringBuilder("(?>");
         int[] codePoints = like.codePoints().toArray();
         for (int index = 0; index < codePoints.length; index++) {
@@ -94,7 +94,7 @@ public final class RowFilter {
                 regex.append(Pattern.quote(Character.toString(codePoints[index])));
             }
         }
-        return Pattern.compile(regex + "\\z)", Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL);
+        return Pattern.compile(regex + "\\z)", regexFlags | Pattern.DOTALL);
     }
 
     public List<List<@Nullable Object>> selectRows(List<String> columnNames, List<List<@Nullable Object>> rows) {

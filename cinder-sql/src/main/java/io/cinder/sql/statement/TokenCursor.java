@@ -3,7 +3,7 @@ package io.cinder.sql.statement;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.util.ArrayList;
@@ -121,11 +121,19 @@ public final class TokenCursor {
     }
 
     public int parseInteger() {
-        Integer value = peekToken().kind() == Token.Kind.NUMBER
-                ? Ints.tryParse(peekToken().text())
+        return (int) parseNumberUpTo(Integer.MAX_VALUE);
+    }
+
+    public long parseLong() {
+        return parseNumberUpTo(Long.MAX_VALUE);
+    }
+
+    private long parseNumberUpTo(long maxValue) {
+        Long value = peekToken().kind() == Token.Kind.NUMBER
+                ? Longs.tryParse(peekToken().text())
                 : null;
-        if (value == null) {
-            throw createError("an integer from 0 to " + Integer.MAX_VALUE);
+        if (value == null || value > maxValue) {
+            throw createError("an integer from 0 to " + maxValue);
         }
         index++;
         return value;

@@ -32,7 +32,7 @@ public final class UnsupportedStatements {
         tokens.refuse("use EXPLAIN followed by a query", "EXPLAIN ANALYZE");
         tokens.refuse(
                 "compaction and repair are automatic, and plans use no statistics", "ANALYZE", "OPTIMIZE", "REPAIR");
-        if (Stream.of("CREATE", "DROP", "ALTER", "SHOW", "ADMIN", "RENAME", "INSERT", "CALL")
+        if (Stream.of("CREATE", "DROP", "ALTER", "SHOW", "ADMIN", "RENAME", "CALL")
                 .anyMatch(tokens::isAt)) {
             String text = Ascii.truncate(tokens.takeRemainingText(), 80, "...");
             throw new CinderException(

@@ -77,6 +77,10 @@ public record LocalStorage(
 
     /// Handles the failure of an `operation` that read `rowsets`: it finds and masks the corrupt ones.
     public void handleReadFailure(String operation, Replica replica, List<Rowset> rowsets, CinderException failure) {
+        if (failure.getCode() == ErrorCode.VERSION_NOT_AVAILABLE) {
+            // A merge waits for a schema change to be published; the disk is sound.
+            return;
+        }
         if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
             diskMonitor.reportFailure(operation + " tabletId=" + replica.getTabletId(), failure);
             return;

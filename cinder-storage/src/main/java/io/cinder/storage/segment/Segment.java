@@ -3,6 +3,7 @@ package io.cinder.storage.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -62,6 +63,10 @@ public final class Segment {
 
     public int getRowCount(int rowGroupIndex) {
         return footer.rowCounts()[rowGroupIndex];
+    }
+
+    int getMaxColumnId() {
+        return Ints.max(footer.columnIds());
     }
 
     public int getRowGroupCount() {

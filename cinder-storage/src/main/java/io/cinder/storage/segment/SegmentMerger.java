@@ -3,6 +3,8 @@ package io.cinder.storage.segment;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -50,6 +52,7 @@ public final class SegmentMerger {
     private List<SegmentVersion> mergeRows(
             TableSchema schema, List<SegmentSelection> inputs, boolean storesVersions, SegmentOutput output)
             throws IOException {
+        inputs.forEach(input -> checkSchemaIsCurrent(schema, input.segment()));
         List<Column> columns = new ArrayList<>(schema.columns());
         if (storesVersions) {
             columns.add(Segment.VERSION_COLUMN);
@@ -80,6 +83,17 @@ public final class SegmentMerger {
         writer.finishSegment(columns, storesVersions ? versions : List.of());
         flushOutput(output);
         return versions;
+    }
+
+    /// Repair can deliver a version before the publish stream delivers the schema change that preceded it. A merge
+    /// would then discard the added column as if it had been dropped.
+    private static void checkSchemaIsCurrent(TableSchema schema, Segment segment) {
+        if (segment.getMaxColumnId() >= schema.getNextColumnId()) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "A segment has columnId=%d, which was added after schemaVersion=%d"
+                            .formatted(segment.getMaxColumnId(), schema.version()));
+        }
     }
 
     private void resetBuffer(List<Column> columns) {

@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import io.cinder.core.id.TransactionId;
@@ -59,6 +60,20 @@ class SegmentMergerTest {
 
         assertThat(RandomTable.readRows(merged, after.columns()))
                 .containsExactly(Arrays.asList(7L, "store", null, new BigDecimal("-1.50")));
+    }
+
+    @Test
+    void refusesAnInputWithAColumnThatTheSchemaDoesNotKnowYet() throws IOException {
+        Column note = new Column(1, "note", DataType.INT, true);
+        var created = new TableSchema(
+                1, List.of(new Column(0, "id", DataType.INT, false), note), List.of(0), List.of(0), 1, null);
+        TableSchema dropped = created.dropColumn(note.id());
+        List<Segment> inputs = List.of(encodeVersion(dropped.addColumn(note), List.of(List.of(7, 8)), 1));
+
+        for (TableSchema outdated : List.of(created, dropped)) {
+            assertThatThrownBy(() -> mergeSegments(outdated, inputs, VersionSet.ALL))
+                    .hasMessageContaining("was added after");
+        }
     }
 
     private void checkMerges(int seed, int maxRowsPerLoad) throws IOException {

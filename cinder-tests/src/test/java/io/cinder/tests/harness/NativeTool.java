@@ -19,7 +19,7 @@ public record NativeTool(Path executable) {
         String message = "Native tool '%s' is not on the PATH".formatted(name);
         return Splitter.on(File.pathSeparator)
                 .splitToStream(System.getenv("PATH"))
-                .map(directory -> Path.of(directory, name))
+                .map(directory -> Path.of(directory).resolve(name))
                 .filter(Files::isExecutable)
                 .map(NativeTool::new)
                 .findFirst()

@@ -122,12 +122,12 @@ class MysqlClientsTest {
                             "COLUMN_NAME",
                             "DATA_TYPE",
                             "COLUMN_SIZE",
-                            "IS_NULLABLE"))
+                            "NULLABLE"))
                     .hasSize(EXPECTED_ROW.size())
                     .containsSubsequence(
-                            "id|" + Types.INTEGER + "|10|NO",
-                            "amount|" + Types.DECIMAL + "|30|YES",
-                            "note|" + Types.VARCHAR + "|40|YES");
+                            "id|" + Types.INTEGER + "|10|0",
+                            "amount|" + Types.DECIMAL + "|30|1",
+                            "note|" + Types.VARCHAR + "|40|1");
             assertThat(readRows(metadata.getIndexInfo(database, null, "samples", false, true), "COLUMN_NAME"))
                     .containsExactly("id");
             assertThat(readRows(metadata.getPrimaryKeys(database, null, "samples")))

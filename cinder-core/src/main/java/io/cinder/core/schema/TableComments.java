@@ -1,4 +1,4 @@
-package io.cinder.sql.statement;
+package io.cinder.core.schema;
 
 /// The keys under which a table's stored properties hold its `COMMENT` clauses.
 public final class TableComments {

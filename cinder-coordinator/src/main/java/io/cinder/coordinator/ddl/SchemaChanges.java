@@ -1,0 +1,89 @@
+package io.cinder.coordinator.ddl;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableComments;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.ddl.AlterColumns;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.publish.PublishEvent;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// Applies [AlterColumns]. Only metadata changes: segments identify columns by ID, and a column that a segment lacks
+/// reads as its default. So rows of any earlier schema stay valid, those of running loads included.
+public final class SchemaChanges {
+    private final CatalogState catalog;
+    private final NodeRegistry nodes;
+    private final PublishFeed feed;
+
+    public SchemaChanges(CatalogState catalog, NodeRegistry nodes, PublishFeed feed) {
+        this.catalog = catalog;
+        this.nodes = nodes;
+        this.feed = feed;
+    }
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(AlterColumns.class, this::alterColumns);
+    }
+
+    private void alterColumns(AlterColumns command) {
+        TableState table = catalog.findTable(command.tableId())
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND,
+                        "The table with tableId=%s was dropped".formatted(command.tableId())));
+        TableDefinition current = table.getDescriptor().definition();
+        TableSchema schema = current.schema();
+        Map<String, String> properties = new TreeMap<>(current.properties());
+        for (AlterColumns.Change change : command.changes()) {
+            schema = switch (change) {
+                case AlterColumns.Add add -> addColumn(schema, add, properties);
+                case AlterColumns.Drop drop -> dropColumn(schema, drop.columnName(), properties);
+            };
+        }
+        catalog.replaceDefinition(
+                table, new TableDefinition(current.name(), schema, current.replicaCount(), properties));
+        var event = new PublishEvent.TableAltered(table.getDescriptor());
+        nodes.getNodes().forEach(node -> feed.addEvent(node.descriptor().getId(), event));
+    }
+
+    private static TableSchema addColumn(TableSchema schema, AlterColumns.Add add, Map<String, String> properties) {
+        Column column = add.column();
+        if (schema.findColumn(column.name()).isPresent()) {
+            throw new CinderException(ErrorCode.ALREADY_EXISTS, "Column '%s' already exists".formatted(column.name()));
+        }
+        if (!column.nullable() && column.defaultValue() == null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Column '%s' is NOT NULL, so the existing rows need a DEFAULT".formatted(column.name()));
+        }
+        if (add.comment() != null) {
+            properties.put(TableComments.getColumnKey(schema.getNextColumnId()), add.comment());
+        }
+        return schema.addColumn(column);
+    }
+
+    private static TableSchema dropColumn(TableSchema schema, String name, Map<String, String> properties) {
+        int columnId = schema.findColumn(name)
+                .orElseThrow(
+                        () -> new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown column '%s'".formatted(name)))
+                .id();
+        Partitioning partitioning = schema.partitioning();
+        if (schema.sortColumnIds().contains(columnId)
+                || schema.hashColumnIds().contains(columnId)
+                || (partitioning != null && partitioning.columnId() == columnId)) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot drop column '%s': the table is sorted, distributed or partitioned by it".formatted(name));
+        }
+        properties.remove(TableComments.getColumnKey(columnId));
+        return schema.dropColumn(columnId);
+    }
+}

@@ -1,0 +1,21 @@
+package io.cinder.protocol.ddl;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.schema.Column;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/// `ALTER TABLE ... ADD COLUMN` and `DROP COLUMN`. The changes apply in order, and all or none of them.
+@TypeId(710)
+public record AlterColumns(UUID requestId, TableId tableId, List<Change> changes) implements DdlCommand {
+    public sealed interface Change {}
+
+    /// @param column the coordinator replaces its ID
+    @TypeId(1)
+    public record Add(Column column, @Nullable String comment) implements Change {}
+
+    @TypeId(2)
+    public record Drop(String columnName) implements Change {}
+}

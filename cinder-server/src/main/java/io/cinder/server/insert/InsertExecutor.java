@@ -1,0 +1,145 @@
+package io.cinder.server.insert;
+
+import com.google.common.collect.Iterators;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushOutcome;
+import io.cinder.load.push.PushReport;
+import io.cinder.load.push.PushRequest;
+import io.cinder.load.push.PushService;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.server.sql.QueryExecutor;
+import io.cinder.server.sql.StatementContext;
+import io.cinder.server.sql.StatementExecutor;
+import io.cinder.server.sql.StatementResult;
+import io.cinder.sql.statement.InsertStatement;
+import io.cinder.sql.statement.QueryStatement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/// Runs `INSERT` as a push of JSON lines, so it has a push's conversions, label rules and memory budget.
+public final class InsertExecutor implements StatementExecutor<InsertStatement> {
+    private static final InputOptions INPUT_OPTIONS = InputOptions.parse(Map.of("format", "json"), InputDialect.NATIVE);
+
+    private final PushService pushes;
+    private final QueryExecutor queries;
+
+    public InsertExecutor(PushService pushes, QueryExecutor queries) {
+        this.pushes = pushes;
+        this.queries = queries;
+    }
+
+    @Override
+    public StatementResult executeStatement(InsertStatement statement, StatementContext context) {
+        String databaseName = context.resolveDatabaseName(statement.table().databaseName());
+        context.getAccount()
+                .checkPrivilege(Privilege.LOAD, databaseName, statement.table().name());
+        context.checkWritable();
+        Label label =
+                Label.parse(Objects.requireNonNullElseGet(statement.label(), () -> "insert-" + UUID.randomUUID()));
+        List<Column> columns = resolveColumns(
+                statement.columnNames(), context.readTable(statement.table()).getSchema());
+        Iterator<List<@Nullable Object>> rows = openRows(statement.source(), columns.size(), context);
+        var options = new PushOptions(INPUT_OPTIONS, context.getRemainingTime(), 0);
+        var request = new PushRequest(
+                databaseName,
+                statement.table().name(),
+                label,
+                context.getAccount().name(),
+                options,
+                LoadSource.INSERT);
+        return describeReport(label, new RowPush(pushes, request, context).pushRows(columns, rows));
+    }
+
+    private static List<Column> resolveColumns(List<String> names, TableSchema schema) {
+        Set<Column> columns = new LinkedHashSet<>();
+        for (String name : names) {
+            Column column = schema.findColumn(name)
+                    .orElseThrow(
+                            () -> new CinderException(ErrorCode.INVALID_QUERY, "Unknown column '%s'".formatted(name)));
+            if (!columns.add(column)) {
+                throw new CinderException(ErrorCode.INVALID_QUERY, "Column '%s' is listed twice".formatted(name));
+            }
+        }
+        return names.isEmpty() ? schema.columns() : List.copyOf(columns);
+    }
+
+    private Iterator<List<@Nullable Object>> openRows(
+            InsertStatement.Source source, int columnCount, StatementContext context) {
+        return switch (source) {
+            case InsertStatement.QuerySource(QueryStatement query) -> {
+                StatementResult.Rows result = queries.readRows(query, Long.MAX_VALUE, context);
+                checkValueCount(result.columns().size(), columnCount);
+                yield result.rows();
+            }
+            case InsertStatement.ValuesSource(var rows) -> {
+                rows.forEach(row -> checkValueCount(row.size(), columnCount));
+                Map<String, Optional<Object>> computedValues = new HashMap<>();
+                yield Iterators.transform(rows.iterator(), row -> evaluateRow(row, computedValues, context));
+            }
+        };
+    }
+
+    /// Each distinct expression is evaluated once, so `NOW()` has one value in all rows.
+    private List<@Nullable Object> evaluateRow(
+            List<InsertStatement.Item> items, Map<String, Optional<Object>> computedValues, StatementContext context) {
+        List<@Nullable Object> row = new ArrayList<>();
+        for (InsertStatement.Item item : items) {
+            row.add(
+                    switch (item) {
+                        case InsertStatement.Constant constant -> constant.value();
+                        case InsertStatement.Computed(String expression) ->
+                            computedValues
+                                    .computeIfAbsent(expression, _ -> queries.evaluateExpression(expression, context))
+                                    .orElse(null);
+                        case InsertStatement.ColumnDefault _ -> item;
+                    });
+        }
+        return row;
+    }
+
+    private static void checkValueCount(int valueCount, int columnCount) {
+        if (valueCount != columnCount) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "INSERT has %d columns, but a row has %d values".formatted(columnCount, valueCount));
+        }
+    }
+
+    private static StatementResult describeReport(Label label, PushReport report) {
+        return switch (report.outcome()) {
+            case PushOutcome.Duplicate(CommittedLoad original) ->
+                new StatementResult.Done(
+                        0,
+                        "Label Already Exists: label=%s txnId=%s dataRemoved=%s"
+                                .formatted(label, original.transactionId(), original.dataRemoved()));
+            case PushOutcome.Failed(CinderException error) ->
+                throw new CinderException(
+                        error.getCode(),
+                        "INSERT with label '%s': %s"
+                                .formatted(label, error.getMessage().replaceFirst("^line ", "row ")),
+                        error);
+            default ->
+                new StatementResult.Done(
+                        report.counters().loadedRowCount(),
+                        "Success: label=%s txnId=%s".formatted(label, report.transactionId()));
+        };
+    }
+}

@@ -1,0 +1,26 @@
+package io.cinder.sql.statement;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// `INSERT INTO table [WITH LABEL label] [(columns)] {VALUES rows | query}`.
+///
+/// @param columnNames empty for all columns in table order
+public record InsertStatement(QualifiedName table, @Nullable String label, List<String> columnNames, Source source) {
+    public sealed interface Source {}
+
+    public record QuerySource(QueryStatement query) implements Source {}
+
+    public record ValuesSource(List<List<Item>> rows) implements Source {}
+
+    /// One element of a `VALUES` row.
+    public sealed interface Item {}
+
+    /// @param value null, a `Boolean`, or the text of a string or a number
+    public record Constant(@Nullable Object value) implements Item {}
+
+    /// An expression for the query engine.
+    public record Computed(String expression) implements Item {}
+
+    public record ColumnDefault() implements Item {}
+}

@@ -1,0 +1,107 @@
+package io.cinder.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.support.RawRequest;
+import io.cinder.client.Push;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ExtendWith(SharedCluster.class)
+class InsertTest {
+    private final TestCluster cluster;
+    private final String database;
+
+    InsertTest(TestCluster cluster) {
+        this.cluster = cluster;
+        database = cluster.createDatabase(
+                "CREATE TABLE sales (id INT NOT NULL, amount DECIMAL(20,2) DEFAULT 1, note VARCHAR(8))");
+    }
+
+    @Test
+    void storesConstantsExpressionsAndDefaults() {
+        assertThat(
+                        executeSql(
+                                "INSERT INTO sales VALUES (1, 123456789012345678.91, 'a\\n\"é'), (1 + 1, NULL, ''), (3, DEFAULT, '\\\\N')"))
+                .contains("\"affectedRows\":3");
+        assertThat(executeSql("INSERT INTO sales (note, ID) VALUES (UPPER('x'), -4)"))
+                .contains("Success");
+        assertThat(cluster.queryRows(database, "SELECT * FROM sales ORDER BY id"))
+                .containsExactly("-4|1.00|X", "1|123456789012345678.91|a\n\"é", "2|null|", "3|1.00|\\N");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(2, 0.001, 'a')",
+                "(2147483648, 0, 'a')",
+                "(NULL, 0, 'a')",
+                "(DEFAULT, 0, 'a')",
+                "(2, 0, 'too long!')",
+                "(2, 'x', 'a')"
+            })
+    void loadsNothingIfOneValueDoesNotFit(String invalidRow) {
+        assertThat(executeSql("INSERT INTO sales VALUES (1, 0, 'a'), " + invalidRow))
+                .contains("INVALID_ROW", "row 2, column");
+        assertThat(cluster.queryRows(database, "SELECT COUNT(*) FROM sales")).containsExactly("0");
+    }
+
+    @Test
+    void commitsALabelOnce() {
+        assertThat(executeSql("INSERT INTO sales WITH LABEL once (id) VALUES (1)"))
+                .contains("Success");
+        assertThat(executeSql("INSERT INTO sales WITH LABEL once (id) VALUES (1)"))
+                .contains("Label Already Exists");
+        assertThat(executeSql("INSERT INTO sales WITH LABEL once (id) VALUES (2)"))
+                .contains("LABEL_CONFLICT");
+        assertThat(cluster.queryRows(database, "SELECT id FROM sales")).containsExactly("1");
+    }
+
+    @Test
+    void copiesAllRowsOfAQueryOrNone() {
+        cluster.getClient()
+                .pushBatch(Push.ofText(
+                        database,
+                        "sales",
+                        "source",
+                        IntStream.rangeClosed(1, 300_000)
+                                .mapToObj(id -> id + ",0.01,a\n")
+                                .collect(Collectors.joining())));
+        assertThat(executeSql("INSERT INTO sales SELECT * FROM sales")).contains("\"affectedRows\":300000");
+        assertThat(executeSql("INSERT INTO sales (id) SELECT CAST(id * 7200 AS INT) FROM sales"))
+                .contains("\"error\"");
+        assertThat(executeSql("INSERT INTO sales (id) SELECT id * 7200 FROM sales ORDER BY 1"))
+                .contains("INVALID_ROW");
+        assertThat(cluster.queryRows(database, "SELECT COUNT(*), SUM(amount) FROM sales"))
+                .containsExactly("600000|6000.00");
+    }
+
+    @Test
+    void refusesToRollBackAnInsert() throws SQLException {
+        try (Connection connection = JdbcDriver.MYSQL_BINARY.connect(cluster, database);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO sales VALUES (?, ?, ?)")) {
+            connection.setAutoCommit(false);
+            insert.setInt(1, -1);
+            insert.setDouble(2, 19.99);
+            insert.setCharacterStream(3, new StringReader("');-- \\"));
+            assertThat(insert.executeUpdate()).isEqualTo(1);
+            assertThatThrownBy(connection::rollback).hasMessageContaining("Cannot roll back");
+        }
+        assertThat(cluster.queryRows(database, "SELECT * FROM sales")).containsExactly("-1|19.99|');-- \\");
+    }
+
+    private String executeSql(String sql) {
+        return cluster.sendRequest(0, RawRequest.ofSql(database, sql)).body();
+    }
+}
