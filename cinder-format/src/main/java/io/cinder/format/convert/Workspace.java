@@ -1,7 +1,7 @@
 package io.cinder.format.convert;
 
 import com.google.common.primitives.Ints;
-import io.cinder.format.scan.ByteMasks;
+import io.cinder.core.batch.VectorSupport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Workspace {
     private final FieldTable table = new FieldTable(FieldTable.BLOCK_BOUND_COUNT);
     private final List<StringInterner> interners = new ArrayList<>();
-    private final @Nullable NumberKernel numberKernel = ByteMasks.HAS_VECTOR_API ? new NumberKernel() : null;
+    private final @Nullable NumberKernel numberKernel = VectorSupport.IS_ENABLED ? new NumberKernel() : null;
     private int[] deferredRows = new int[0];
     private int[] rowOffsets = new int[0];
 

@@ -1,10 +1,10 @@
 package io.cinder.format.scan;
 
+import io.cinder.core.batch.VectorSupport;
+
 /// Masks with one bit for each byte of a 64-byte block. Bit 0 is the first byte.
 public final class ByteMasks {
     public static final int BLOCK_BYTES = Long.SIZE;
-    public static final boolean HAS_VECTOR_API =
-            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
 
     private static final int POSITION_GROUP_SIZE = 12;
 
@@ -15,7 +15,9 @@ public final class ByteMasks {
 
     /// Marks the bytes that equal `value` in the block at `offset`.
     public static long matchByte(byte[] buffer, int offset, byte value) {
-        return HAS_VECTOR_API ? VectorMatcher.matchByte(buffer, offset, value) : matchByWords(buffer, offset, value);
+        return VectorSupport.IS_ENABLED
+                ? VectorMatcher.matchByte(buffer, offset, value)
+                : matchByWords(buffer, offset, value);
     }
 
     static long matchByWords(byte[] buffer, int offset, byte value) {

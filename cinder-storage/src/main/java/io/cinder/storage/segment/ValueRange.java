@@ -1,18 +1,39 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.VectorSupport;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /// The lowest and the highest of some values.
 record ValueRange(long min, long max) {
-    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+    /// Reducing the lanes costs more than a scalar loop over fewer values. No vector has more lanes.
+    private static final int MIN_VECTORIZED_COUNT = 32;
 
-    /// Scans the first `count` of `values`. The JIT compiler does not vectorize this reduction well by itself.
+    /// Scans the first `count` of `values`.
     static ValueRange of(long[] values, int count) {
+        if (VectorSupport.IS_ENABLED && count >= MIN_VECTORIZED_COUNT) {
+            return VectorKernel.computeRange(values, count);
+        }
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
-        if (count >= 2 * SPECIES.length()) {
+        for (int index = 0; index < count; index++) {
+            min = Math.min(min, values[index]);
+            max = Math.max(max, values[index]);
+        }
+        return new ValueRange(min, max);
+    }
+
+    /// Returns `max - min` as an unsigned number.
+    long getSpan() {
+        return max - min;
+    }
+
+    /// A separate class, so that it is not loaded without the Vector API.
+    private static final class VectorKernel {
+        private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+
+        static ValueRange computeRange(long[] values, int count) {
             // Starting with the last lanes covers the values after the loop bound.
             LongVector mins = LongVector.fromArray(SPECIES, values, count - SPECIES.length());
             LongVector maxes = mins;
@@ -21,19 +42,7 @@ record ValueRange(long min, long max) {
                 mins = mins.min(lanes);
                 maxes = maxes.max(lanes);
             }
-            min = mins.reduceLanes(VectorOperators.MIN);
-            max = maxes.reduceLanes(VectorOperators.MAX);
-        } else {
-            for (int index = 0; index < count; index++) {
-                min = Math.min(min, values[index]);
-                max = Math.max(max, values[index]);
-            }
+            return new ValueRange(mins.reduceLanes(VectorOperators.MIN), maxes.reduceLanes(VectorOperators.MAX));
         }
-        return new ValueRange(min, max);
-    }
-
-    /// Returns `max - min` as an unsigned number.
-    long getSpan() {
-        return max - min;
     }
 }
