@@ -18,7 +18,7 @@ The cost is that Calcite has no statistics or types with which to order joins.
 
 ## What the comparison with DuckDB found
 
-The first run had 360 random queries from 30 templates, and 18 mismatches.
+The first run had 348 random queries from 29 templates, and 18 mismatches.
 
 | Mismatches | Cause | Change |
 |---|---|---|
@@ -27,6 +27,21 @@ The first run had 360 random queries from 30 templates, and 18 mismatches.
 | 2 | **Wrong rows.** With Calcite 1.42's `RelDecorrelator`, an uncorrelated `EXISTS` beside a correlated one became TRUE | `TopDownGeneralDecorrelator` |
 | 2 | Calcite rewrites `= ALL` and `<> ANY` by looking up its own field `d` by name, and found the table's column `d` | Quantified comparisons are refused: with a numeric column the answer would be silently wrong |
 
-A run of 900 queries found one fault in the oracle: DuckDB 1.5.1 keeps NULL rows for
+A run of 870 queries found one fault in the oracle: DuckDB 1.5.1 keeps NULL rows for
 `date_trunc('hour', ts) <> TIMESTAMP '2027-01-31 23:59:59.999999'`, unless its optimizer is off, as it now is in the
-test. After these changes, 1,160 queries had no mismatch.
+test. After these changes, 1,120 queries had no mismatch.
+
+## First timings
+
+Four nodes, 9.3 million sales rows in 32 tablets of at most 4 segments, over HTTP. Other work kept the load average of
+the 8 cores above 30, and the JVMs had run few queries, so these are upper bounds. CPU is that of all server processes.
+
+| Query | Minimum / median ms | CPU ms |
+|---|---|---|
+| Top 100 SKUs of store 100 | 19 / 38 | 58 |
+| Top 100 SKUs of store 1 | 237 / 324 | 522 |
+| Totals by category | 99 / 159 | 420 |
+| `COUNT(*)`, `SUM(amount)` | 26 / 36 | 62 |
+
+Grouping cost far more than scanning: each row probed the group table even though its string was already interned. A
+key of one string now finds its group by an array lookup.

@@ -28,6 +28,10 @@ final class GroupTable {
     private long[] groupWords = new long[0];
     private long[] rowWords = new long[0];
     private int[] rowGroups = new int[0];
+    private int groupCount;
+
+    /// Replaces `index` if the key is one string: the group plus one, or 0, for NULL and then for each interned code.
+    private int[] groupsByCode = new int[0];
 
     GroupTable(List<DataType> types) {
         this.types = types;
@@ -39,17 +43,19 @@ final class GroupTable {
         }
         keyWordCount = wordOffsets[types.size()] + Math.ceilDiv(types.size(), Long.SIZE);
         if (types.isEmpty()) {
-            searchIndex(0, true);
+            groupCount = 1;
         }
     }
 
     /// Without key columns there is always one group.
     int getGroupCount() {
-        return index.getEntryCount();
+        return groupCount;
     }
 
     long getSizeBytes() {
-        long sizeBytes = index.getSizeBytes() + (long) Long.BYTES * groupWords.length;
+        long sizeBytes = index.getSizeBytes()
+                + (long) Long.BYTES * groupWords.length
+                + (long) Integer.BYTES * groupsByCode.length;
         for (StringInterner interner : interners) {
             sizeBytes += interner.getSizeBytes();
         }
@@ -80,6 +86,10 @@ final class GroupTable {
         if (types.isEmpty()) {
             return rowGroups;
         }
+        if (types.size() == 1 && keys.getVector(0) instanceof StringVector strings) {
+            searchStringGroups(strings, rowCount, addsGroups);
+            return rowGroups;
+        }
         Arrays.fill(rowWords, 0, rowCount * keyWordCount, 0);
         for (int column = 0; column < types.size(); column++) {
             encodeColumn(column, keys.getVector(column), rowCount, addsGroups);
@@ -88,6 +98,25 @@ final class GroupTable {
             rowGroups[row] = searchIndex(row * keyWordCount, addsGroups);
         }
         return rowGroups;
+    }
+
+    private void searchStringGroups(StringVector strings, int rowCount, boolean addsGroups) {
+        StringInterner interner = interners.getFirst();
+        interner.setSource(strings.getDictionary());
+        if (groupsByCode.length <= groupCount + rowCount) {
+            groupsByCode = Arrays.copyOf(groupsByCode, 2 * (groupCount + rowCount + 1));
+        }
+        int[] codes = strings.getCodes();
+        boolean[] nulls = strings.getNulls();
+        for (int row = 0; row < rowCount; row++) {
+            int code = nulls[row] ? HashIndex.ABSENT : interner.findCode(codes[row], addsGroups);
+            if (addsGroups && groupsByCode[code + 1] == 0) {
+                rowWords[0] = code;
+                rowWords[getNullWordOffset(0, 0)] = nulls[row] ? 1 : 0;
+                groupsByCode[code + 1] = storeKey(groupCount, 0) + 1;
+            }
+            rowGroups[row] = code == HashIndex.ABSENT && !nulls[row] ? code : groupsByCode[code + 1] - 1;
+        }
     }
 
     private void encodeColumn(int column, ColumnVector vector, int rowCount, boolean addsGroups) {
@@ -165,6 +194,7 @@ final class GroupTable {
             groupWords = Arrays.copyOf(groupWords, 2 * (group + 1) * keyWordCount);
         }
         System.arraycopy(rowWords, rowOffset, groupWords, group * keyWordCount, keyWordCount);
+        groupCount++;
         return group;
     }
 }
