@@ -4,6 +4,7 @@ import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.consensus.ConsensusConfig;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.pipeline.PipelineConfig;
+import io.cinder.query.scan.ScanConfig;
 import io.cinder.storage.StorageConfig;
 import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.storage.file.FileConfig;
@@ -22,7 +23,8 @@ record ClusterSettings(
         CoordinatorConfig coordinator,
         ConsensusConfig consensus,
         StorageConfig storage,
-        LoadConfig load) {
+        LoadConfig load,
+        ScanConfig scan) {
 
     static ClusterSettings drawSettings(RandomGenerator random) {
         return new ClusterSettings(
@@ -32,7 +34,11 @@ record ClusterSettings(
                 drawCoordinatorConfig(random),
                 new ConsensusConfig(random.nextInt(30, 400), 1 << 20, 4 << 10, random.nextInt(2 << 10, 32 << 10)),
                 drawStorageConfig(random),
-                drawLoadConfig(random));
+                drawLoadConfig(random),
+                new ScanConfig(
+                        random.nextInt(32 << 10),
+                        random.nextBoolean() ? 1 << 10 : 1 << 20,
+                        ScanConfig.DEFAULT.maxScanCount()));
     }
 
     private static CoordinatorConfig drawCoordinatorConfig(RandomGenerator random) {

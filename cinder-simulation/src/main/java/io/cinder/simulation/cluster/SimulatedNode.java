@@ -13,6 +13,10 @@ import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transport.Address;
+import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.routing.RoutingConfig;
+import io.cinder.query.routing.ScanRouter;
+import io.cinder.query.scan.ScanService;
 import io.cinder.storage.NodeRegistration;
 import io.cinder.storage.StorageService;
 import io.cinder.testkit.SimulatedProcess;
@@ -23,12 +27,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// The real storage engine and load path of one node.
+/// The real storage engine, load path and scan path of one node.
 public final class SimulatedNode extends SimulatedServer {
     private static final int HTTP_PORT = 8040;
+    private static final long QUERY_MEMORY_BYTES = 256 << 20;
 
     /// The services of one run of the process.
-    public record Services(NodeContext context, StorageService storage, PushService pushes) {}
+    public record Services(NodeContext context, StorageService storage, PushService pushes, ScanRouter router) {}
 
     private final ClusterSettings settings;
     private final List<Address> coordinatorAddresses;
@@ -90,7 +95,16 @@ public final class SimulatedNode extends SimulatedServer {
         var registry = new PrometheusRegistry();
         var storage = new StorageService(context, settings.storage(), registry);
         var pushes = new PushService(new Loader(context, settings.load(), registry), registry);
+        var memoryPool = new QueryMemoryPool(QUERY_MEMORY_BYTES, QUERY_MEMORY_BYTES);
+        new ScanService(context.environment(), storage.getReplicaReader(), settings.scan(), memoryPool, registry)
+                .registerHandlers(context.rpc());
+        var router = new ScanRouter(
+                context.environment(),
+                context.rpc(),
+                context.metadata()::findCachedNode,
+                RoutingConfig.DEFAULT,
+                registry);
         exitWhenTerminated(storage.getTermination());
-        return storage.start().thenApply(_ -> new Services(context, storage, pushes));
+        return storage.start().thenApply(_ -> new Services(context, storage, pushes, router));
     }
 }

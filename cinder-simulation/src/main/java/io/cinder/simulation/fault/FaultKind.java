@@ -15,6 +15,8 @@ enum FaultKind {
     POWER_LOSS,
     CRASH_DURING_WRITE,
     CLUSTER_POWER_LOSS,
+    /// All machines lose power, and the node that has been the first to acknowledge loses its disk too.
+    FASTEST_DISK_LOSS,
     OLD_DISK,
     EMPTY_DISK,
     FULL_DISK,

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -29,6 +31,9 @@ public final class FaultSchedule {
 
     /// Long enough for a node to be declared dead and to have its replicas replaced.
     private static final int MAX_FAULT_MILLIS = 8000;
+
+    /// Bit flips spare these, because a process that has lost both copies of its identity waits for an operator.
+    private static final Set<String> SECOND_IDENTITY_COPIES = Set.of("identity.mirror", "member-1");
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -124,6 +129,7 @@ public final class FaultSchedule {
             }
             case CRASH_DURING_WRITE -> crashDuringWrite(server);
             case CLUSTER_POWER_LOSS -> this::failAllPower;
+            case FASTEST_DISK_LOSS -> loseFastestDiskLater();
             case OLD_DISK -> restoreDiskLater(server);
             case EMPTY_DISK -> {
                 process.kill();
@@ -132,8 +138,7 @@ public final class FaultSchedule {
             }
             case FULL_DISK -> fillDisk(process.getDisk());
             case DISK_ERRORS -> raiseProbability(process.getDisk()::setErrorProbability, 0.3);
-            case BIT_FLIP ->
-                () -> LOG.info("Flipped a bit of {} on {}", process.getDisk().flipRandomBit(_ -> true), server);
+            case BIT_FLIP -> () -> flipBit(process);
             case CLOCK_JUMP -> () -> process.jumpWallClock(Duration.ofHours(random.nextInt(-10_000, 10_000)));
         };
     }
@@ -196,6 +201,8 @@ public final class FaultSchedule {
     }
 
     private Runnable crashDuringWrite(SimulatedServer server) {
+        // A stopped process starts now, and crashes during its recovery.
+        server.startIfStopped();
         int operationCount = random.nextInt(20);
         if (random.nextInt(4) == 0) {
             server.getProcess().killAfterDiskOperations(operationCount);
@@ -214,6 +221,19 @@ public final class FaultSchedule {
         }
     }
 
+    private Runnable loseFastestDiskLater() {
+        List<Runnable> recoveries = cluster.getNodes().stream()
+                .filter(node -> !node.equals(unreliableNode))
+                .map(node -> slowProcess(node.getProcess()))
+                .toList();
+        return () -> {
+            recoveries.forEach(Runnable::run);
+            LOG.info("{} loses its disk", unreliableNode);
+            unreliableNode.getProcess().getDisk().wipe();
+            failAllPower();
+        };
+    }
+
     private static Runnable restoreDiskLater(SimulatedServer server) {
         SimulatedProcess process = server.getProcess();
         SimulatedDisk.Snapshot snapshot = process.getDisk().takeSnapshot();
@@ -223,6 +243,13 @@ public final class FaultSchedule {
             process.getDisk().restoreSnapshot(snapshot);
             server.restart();
         };
+    }
+
+    private static void flipBit(SimulatedProcess process) {
+
+        Optional<String> path =
+                process.getDisk().flipRandomBit(candidate -> !SECOND_IDENTITY_COPIES.contains(candidate));
+        LOG.info("Flipped a bit of path={} on {}", path.orElse(null), process);
     }
 
     private Runnable fillDisk(SimulatedDisk disk) {

@@ -1,10 +1,13 @@
 package io.cinder.simulation.workload;
 
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
 import io.cinder.core.id.Label;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /// The body of a push. Every value follows from the payload's ID and the row's index, so a reader can verify it.
 ///
@@ -17,7 +20,19 @@ record Payload(long id, int rowCount) {
             new Column(2, "sold_on", DataType.DATE, false),
             new Column(3, "sku", DataType.ofVarchar(16), false));
 
-    record Row(long payloadId, int rowIndex, LocalDate soldOn, String sku) {}
+    record Row(long payloadId, int rowIndex, LocalDate soldOn, String sku) {
+        static Row decodeRow(IntFunction<ColumnVector> columns, int index) {
+            return new Row(
+                    getLong(columns.apply(0), index),
+                    Math.toIntExact(getLong(columns.apply(1), index)),
+                    LocalDate.ofEpochDay(getLong(columns.apply(2), index)),
+                    String.valueOf(columns.apply(3).getObject(index)));
+        }
+
+        private static long getLong(ColumnVector column, int index) {
+            return ((LongVector) column).getValues()[index];
+        }
+    }
 
     Label getLabel() {
         return new Label("batch-" + id / 2);

@@ -14,7 +14,6 @@ import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,24 +60,15 @@ final class ReplicaScan {
 
     private static void readRowGroup(SegmentSelection selection, int rowGroupIndex, List<Payload.Row> rows) {
         Segment segment = selection.segment();
-        long[] versions = readLongs(segment, rowGroupIndex, Segment.VERSION_COLUMN);
-        long[] payloadIds = readLongs(segment, rowGroupIndex, Payload.COLUMNS.get(0));
-        long[] rowIndexes = readLongs(segment, rowGroupIndex, Payload.COLUMNS.get(1));
-        long[] days = readLongs(segment, rowGroupIndex, Payload.COLUMNS.get(2));
-        ColumnVector skus = readColumn(segment, rowGroupIndex, Payload.COLUMNS.get(3));
+        long[] versions = ((LongVector) readColumn(segment, rowGroupIndex, Segment.VERSION_COLUMN)).getValues();
+        List<ColumnVector> columns = Payload.COLUMNS.stream()
+                .map(column -> readColumn(segment, rowGroupIndex, column))
+                .toList();
         for (int index = 0; index < segment.getRowCount(rowGroupIndex); index++) {
             if (selection.versions().contains(versions[index])) {
-                rows.add(new Payload.Row(
-                        payloadIds[index],
-                        Math.toIntExact(rowIndexes[index]),
-                        LocalDate.ofEpochDay(days[index]),
-                        String.valueOf(skus.getObject(index))));
+                rows.add(Payload.Row.decodeRow(columns::get, index));
             }
         }
-    }
-
-    private static long[] readLongs(Segment segment, int rowGroupIndex, Column column) {
-        return ((LongVector) readColumn(segment, rowGroupIndex, column)).getValues();
     }
 
     private static ColumnVector readColumn(Segment segment, int rowGroupIndex, Column column) {

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// One read of a whole table: a snapshot on one node, then each tablet from one chosen replica, with no fallback.
+/// One read of a whole table: a snapshot on one node, then a scan of every tablet, then the checks.
+///
+/// Its result is empty if the read gave an answer, and otherwise says why it did not.
 final class TableRead {
     static final Duration STEP_TIMEOUT = Duration.ofSeconds(1);
 
@@ -30,20 +32,36 @@ final class TableRead {
 
     private final SimulatedCluster cluster;
     private final TableModel table;
-    private final Function<TabletDescriptor, NodeId> replicaChooser;
+    private final TableId tableId;
+    private final SimulatedNode queryNode;
     private final long startTime;
     private final CompletableFuture<Optional<String>> failureMessage = new CompletableFuture<>();
     private final List<Payload.Row> rows = new ArrayList<>();
 
-    TableRead(SimulatedCluster cluster, TableModel table, Function<TabletDescriptor, NodeId> replicaChooser) {
+    TableRead(SimulatedCluster cluster, TableAdministrator.Table table, SimulatedNode queryNode) {
         this.cluster = cluster;
-        this.table = table;
-        this.replicaChooser = replicaChooser;
-        this.startTime = table.advanceTime();
+        this.table = table.model();
+        this.tableId = table.id();
+        this.queryNode = queryNode;
+        this.startTime = table.model().advanceTime();
     }
 
-    /// Reads and checks the table. The result is empty if the read gave an answer, and otherwise says why not.
-    CompletableFuture<Optional<String>> start(SimulatedNode queryNode, TableId tableId) {
+    /// Reads each tablet from the chosen replica, with no fallback.
+    CompletableFuture<Optional<String>> readReplicas(Function<TabletDescriptor, NodeId> replicaChooser) {
+        return takeSnapshot(snapshot -> scanTablets(snapshot, replicaChooser));
+    }
+
+    CompletableFuture<Optional<String>> readThroughRouter() {
+        return takeSnapshot(snapshot ->
+                continueWith(queryNode.submitRequest(node -> RoutedScan.scanTable(node, snapshot)), this::checkRows));
+    }
+
+    private void checkRows(List<Payload.Row> tableRows) {
+        table.checkTableRead(startTime, tableRows);
+        failureMessage.complete(Optional.empty());
+    }
+
+    private CompletableFuture<Optional<String>> takeSnapshot(Consumer<TableSnapshot> scanner) {
         cluster.getClientScheduler()
                 .schedule(CLIENT_TIMEOUT, () -> failureMessage.complete(Optional.of("The read timed out")));
         CompletableFuture<ClusterSnapshot> snapshot =
@@ -52,27 +70,24 @@ final class TableRead {
                 snapshot,
                 result -> Optional.ofNullable(result.tables().get(tableId))
                         .ifPresentOrElse(
-                                this::scanTablets,
-                                () -> failureMessage.complete(Optional.of("The table does not exist"))));
+                                scanner, () -> failureMessage.complete(Optional.of("The table does not exist"))));
         return failureMessage;
     }
 
-    private void scanTablets(TableSnapshot snapshot) {
+    private void scanTablets(TableSnapshot snapshot, Function<TabletDescriptor, NodeId> replicaChooser) {
         var scans = new ArrayList<CompletableFuture<Void>>();
         for (PartitionSnapshot partition : snapshot.partitions().values()) {
             List<TabletDescriptor> tablets = partition.descriptor().tablets();
             for (int bucketIndex = 0; bucketIndex < tablets.size(); bucketIndex++) {
-                scans.add(scanTablet(tablets.get(bucketIndex), partition.tabletVersions()[bucketIndex]));
+                TabletDescriptor tablet = tablets.get(bucketIndex);
+                scans.add(scanTablet(
+                        tablet, replicaChooser.apply(tablet), partition.tabletVersions()[bucketIndex]));
             }
         }
-        continueWith(CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new)), _ -> {
-            table.checkTableRead(startTime, rows);
-            failureMessage.complete(Optional.empty());
-        });
+        continueWith(CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new)), _ -> checkRows(rows));
     }
 
-    private CompletableFuture<Void> scanTablet(TabletDescriptor tablet, long version) {
-        NodeId nodeId = replicaChooser.apply(tablet);
+    private CompletableFuture<Void> scanTablet(TabletDescriptor tablet, NodeId nodeId, long version) {
 
         Duration delay = cluster.drawDuration(MAX_SCAN_DELAY_MILLIS);
         var checked = new CompletableFuture<Void>();

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -49,12 +48,7 @@ public final class Workload {
             repeatOperation(800, this::pushRandomPayload);
         }
         for (int index = 0; index < READER_COUNT; index++) {
-            repeatOperation(
-                    1200,
-                    () -> readTable(
-                            cluster.drawElement(administrator.getTables()),
-                            cluster.getNodes(),
-                            tablet -> cluster.drawElement(tablet.replicaNodeIds())));
+            repeatOperation(1200, this::readRandomTable);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
     }
@@ -98,8 +92,8 @@ public final class Workload {
         var reads = new ArrayList<CompletableFuture<Optional<String>>>();
         for (TableAdministrator.Table table : administrator.getTables()) {
             IntStream.range(0, TableAdministrator.REPLICA_COUNT)
-                    .forEach(replicaNumber -> reads.add(
-                            readTable(table, queryNodes, tablet -> chooseRunningReplica(tablet, replicaNumber))));
+                    .forEach(replicaNumber -> reads.add(new TableRead(cluster, table, cluster.drawElement(queryNodes))
+                            .readReplicas(tablet -> chooseRunningReplica(tablet, replicaNumber))));
         }
         return reads.stream()
                 .map(cluster.getSimulation()::await)
@@ -131,16 +125,13 @@ public final class Workload {
         return sentPayloads.getLast();
     }
 
-    private CompletableFuture<Optional<String>> readTable(
-            TableAdministrator.Table table,
-            List<SimulatedNode> queryNodes,
-            Function<TabletDescriptor, NodeId> replicaChooser) {
-        return new TableRead(cluster, table.model(), replicaChooser)
-                .start(cluster.drawElement(queryNodes), table.id())
-                .thenApply(failure -> {
-                    answeredReadCount += failure.isEmpty() ? 1 : 0;
-                    return failure;
-                });
+    private CompletableFuture<?> readRandomTable() {
+        var read = new TableRead(
+                cluster, cluster.drawElement(administrator.getTables()), cluster.drawElement(cluster.getNodes()));
+        CompletableFuture<Optional<String>> result = random.nextBoolean()
+                ? read.readThroughRouter()
+                : read.readReplicas(tablet -> cluster.drawElement(tablet.replicaNodeIds()));
+        return result.thenAccept(failure -> answeredReadCount += failure.isEmpty() ? 1 : 0);
     }
 
     private void repeatOperation(int maxPauseMillis, Supplier<CompletableFuture<?>> operation) {
