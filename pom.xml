@@ -37,6 +37,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <kafka.version>4.4.0</kafka.version>
     <!-- ArrayRecordComponent: records carry primitive arrays to avoid boxing, and are not compared.
          MissingSummary: a nested record often needs a comment on one component only. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -XepExcludedPaths:.*/target/generated-.*</errorprone.options>

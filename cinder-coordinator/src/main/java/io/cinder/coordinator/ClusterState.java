@@ -20,6 +20,7 @@ import io.cinder.coordinator.publish.PublishFeed;
 import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.replication.ReplicaMoves;
 import io.cinder.coordinator.replication.TabletRemover;
+import io.cinder.coordinator.routine.RoutineLoadJobs;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.LayoutCondition;
 import io.cinder.coordinator.transaction.OpenTransactions;
@@ -45,6 +46,7 @@ record ClusterState(
         LabelTable labels,
         OpenTransactions transactions,
         TransactionHistory history,
+        RoutineLoadJobs routineLoads,
         TransactionReaper reaper,
         TabletRemover tabletRemover,
         FileLoadJobs fileLoads) {
@@ -82,6 +84,8 @@ record ClusterState(
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new SchemaChanges(catalog, nodes, feed).registerHandlers(handlers);
+        var routineLoads = new RoutineLoadJobs(store, catalog);
+        routineLoads.registerHandlers(handlers, transactions, committer);
         new UserRegistry(store).registerHandlers(handlers);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
@@ -98,6 +102,7 @@ record ClusterState(
                 labels,
                 transactions,
                 history,
+                routineLoads,
                 reaper,
                 tabletRemover,
                 fileLoads);

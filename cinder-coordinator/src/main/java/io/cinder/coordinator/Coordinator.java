@@ -16,6 +16,8 @@ import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.routine.ListRoutineTasks;
+import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -73,6 +75,12 @@ public final class Coordinator {
                         () -> getLeaderTerm().getBatcher())
                 .start();
         rpc.registerHandler(PollPublishes.class, polls::pollEvents);
+        rpc.registerHandler(
+                PollRoutineTasks.class,
+                request -> CompletableFuture.completedFuture(getLeaderTerm().pollRoutineTasks(request)));
+        rpc.registerHandler(
+                ListRoutineTasks.class,
+                _ -> CompletableFuture.completedFuture(getLeaderTerm().listRoutineTasks()));
         rpc.registerHandler(
                 Heartbeat.class,
                 heartbeat -> CompletableFuture.completedFuture(getLeaderTerm().recordHeartbeat(heartbeat)));

@@ -15,11 +15,14 @@ import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
 import io.cinder.coordinator.replication.DeadReplicaReplacer;
 import io.cinder.coordinator.replication.MoveSupervisor;
+import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.routine.ListRoutineTasks;
+import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,7 @@ final class LeaderTerm {
     private final CommandBatcher batcher;
     private final HeartbeatTracker heartbeats;
     private final FileLoadScheduler fileLoadScheduler;
+    private final TaskAssigner routineTasks;
     private boolean ended;
 
     LeaderTerm(Environment environment, Rpc rpc, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
@@ -48,6 +52,7 @@ final class LeaderTerm {
         this.heartbeats = new HeartbeatTracker(state.nodes());
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
+        this.routineTasks = new TaskAssigner(state.routineLoads(), state.nodes(), batcher.getLogTimeMillis());
     }
 
     void startTasks() {
@@ -70,6 +75,7 @@ final class LeaderTerm {
                         config.nodeTimeout(),
                         config.maxIncomingReplicasPerNode()),
                 new MoveSupervisor(state.nodes(), state.tablets(), heartbeats, config.tabletRemovalDelay()),
+                routineTasks::runPass,
                 new LabelSweeper(state.labels(), environment.random()),
                 nowMillis -> state.tabletRemover()
                         .planRemovals(nowMillis - config.tabletRemovalDelay().toMillis()),
@@ -104,6 +110,14 @@ final class LeaderTerm {
 
     CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
         return new StopCheck(state.nodes(), state.tablets(), heartbeats).countTabletsAtRisk(nodeNames, describeNodes());
+    }
+
+    PollRoutineTasks.Response pollRoutineTasks(PollRoutineTasks request) {
+        return routineTasks.handlePoll(request, batcher.getLogTimeMillis());
+    }
+
+    ListRoutineTasks.Response listRoutineTasks() {
+        return routineTasks.listTasks();
     }
 
     private void schedulePass(LeaderTask task) {

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// @param fieldNames the plain names in `columns`; empty if the fields are the table's columns
 /// @param hiddenFieldNames optional CSV fields after the table's columns
 /// @param assignments the `name=expression` items in `columns`, which the caller evaluates
-/// @param where a row filter, which the caller evaluates
+/// @param precedingFilter a condition on the fields, which the caller evaluates
+/// @param where a condition on the rows after the assignments, which the caller evaluates
+/// @param partitionNames the only partitions that the caller accepts rows for; empty for all
 /// @param timeZone replaces the table's time zone for this load
 public record InputOptions(
         InputFormat format,
@@ -35,7 +37,9 @@ public record InputOptions(
         List<String> fieldNames,
         List<String> hiddenFieldNames,
         List<String> assignments,
+        @Nullable String precedingFilter,
         @Nullable String where,
+        List<String> partitionNames,
         List<JsonPath> jsonPaths,
         JsonPath jsonRoot,
         ValueSyntax valueSyntax,
@@ -51,6 +55,10 @@ public record InputOptions(
         var reader = new OptionReader(options);
         new InputOptionsParser(reader, InputDialect.NATIVE).parseOptions();
         return reader.findUnreadNames();
+    }
+
+    public boolean hasExpressions() {
+        return !assignments.isEmpty() || precedingFilter != null || where != null;
     }
 
     /// Returns whether the input must pass through an [InputDecoder].
@@ -70,7 +78,9 @@ public record InputOptions(
         }
         fieldNames.forEach(name -> appendOption(form, "field", FieldMapping.normalizeName(name), null));
         assignments.forEach(assignment -> appendOption(form, "assignment", assignment, null));
+        appendOption(form, "preceding_filter", precedingFilter, null);
         appendOption(form, "where", where, null);
+        partitionNames.forEach(name -> appendOption(form, "partition", name, null));
         jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
         appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");
         appendOption(form, "decimal_separator", valueSyntax.decimalSeparator(), '.');

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -28,7 +29,7 @@ final class InputOptionsParser {
     /// The index of a name is its number of header lines.
     private static final List<String> CSV_FORMAT_NAMES = List.of("csv", "csv_with_names", "csv_with_names_and_types");
     /// Hints about the shape of JSON input, which the parser recognizes by itself with the same result.
-    private static final List<String> REDUNDANT_FLAGS =
+    static final List<String> REDUNDANT_FLAGS =
             List.of("strip_outer_array", "read_json_by_line", "ignore_json_size", "fuzzy_parse", "num_as_string");
     private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
@@ -66,7 +67,12 @@ final class InputOptionsParser {
                 columns.fieldNames(),
                 columns.fieldNames().isEmpty() ? parseColumns("hidden_columns").fieldNames() : List.of(),
                 columns.assignments(),
+                reader.findText("preceding_filter").orElse(null),
                 reader.findText("where").orElse(null),
+                Splitter.on(',')
+                        .trimResults()
+                        .omitEmptyStrings()
+                        .splitToList(reader.findText("partitions").orElse("")),
                 reader.parseOption(
                                 InputOptionsParser::parseJsonPaths,
                                 "a JSON array of paths such as [\"$.id\"]",

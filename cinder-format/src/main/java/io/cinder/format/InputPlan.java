@@ -19,13 +19,10 @@ public final class InputPlan {
     private final ValueCaster caster;
     private final @Nullable TextFormat textFormat;
 
-    private InputPlan(InputOptions options, List<Column> columns, ZoneId tableTimeZone) {
+    private InputPlan(InputOptions options, List<String> fieldNames, List<Column> columns, ZoneId tableTimeZone) {
         this.options = options;
         this.columns = columns;
         caster = new ValueCaster(options.valueSyntax(), Objects.requireNonNullElse(options.timeZone(), tableTimeZone));
-        List<String> fieldNames = options.fieldNames().isEmpty()
-                ? columns.stream().map(Column::name).toList()
-                : options.fieldNames();
         textFormat = switch (options.format()) {
             case CSV -> new CsvFormat(options, columns, fieldNames);
             case JSON -> new JsonFormat(options, columns, fieldNames);
@@ -36,7 +33,18 @@ public final class InputPlan {
     /// Binds `options` to the columns of the batches. Input fields match `outputColumns` by name; other fields are
     /// skipped, and a column without a field takes its DEFAULT or NULL.
     public static InputPlan create(InputOptions options, List<Column> outputColumns, ZoneId tableTimeZone) {
-        return new InputPlan(options, List.copyOf(outputColumns), tableTimeZone);
+        List<String> fieldNames = options.fieldNames().isEmpty()
+                ? outputColumns.stream().map(Column::name).toList()
+                : options.fieldNames();
+        return create(options, fieldNames, outputColumns, tableTimeZone);
+    }
+
+    /// Like the other factory, for a caller whose output columns are not the input's default fields.
+    ///
+    /// @param fieldNames those of the `columns` option, or else the fields of an input without a header
+    public static InputPlan create(
+            InputOptions options, List<String> fieldNames, List<Column> outputColumns, ZoneId tableTimeZone) {
+        return new InputPlan(options, fieldNames, List.copyOf(outputColumns), tableTimeZone);
     }
 
     public InputOptions getOptions() {

@@ -5,9 +5,14 @@ import io.cinder.load.Loader;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.file.FileTaskRunner;
+import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.push.PushService;
+import io.cinder.load.routine.EventLog;
+import io.cinder.load.routine.RoutineLoadConfig;
+import io.cinder.load.routine.RoutineLoadService;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.server.config.NodeOptions;
@@ -19,6 +24,7 @@ import io.cinder.server.http.Router;
 import io.cinder.server.insert.InsertExecutor;
 import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.PushRoutes;
+import io.cinder.server.routine.RoutineLoadExecutor;
 import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
 import io.cinder.server.sql.InformationSchema;
@@ -35,6 +41,7 @@ import io.cinder.sql.statement.FileLoadParser;
 import io.cinder.sql.statement.InsertParser;
 import io.cinder.sql.statement.NodeStatement;
 import io.cinder.sql.statement.QueryStatement;
+import io.cinder.sql.statement.RoutineLoadParser;
 import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.ShowTransactionStatement;
@@ -105,6 +112,9 @@ public final class NodeServer {
                 loader.config().pipeline());
         process.createOnEventLoop(
                 () -> new FileTaskRunner(node, fileTaskConfig, fileSources, storage.getPieceMerger()));
+        process.createOnEventLoop(
+                () -> new RoutineLoadService(loader, this::connectToKafka, RoutineLoadConfig.DEFAULT, process.registry)
+                        .start());
         StatementService statements = createStatementService();
         registerRoutes(process.router, statements);
         // The client ports open last: every client retries a refused connection, but some drop a batch on HTTP 503.
@@ -127,6 +137,8 @@ public final class NodeServer {
                 SessionParser::parseStatement, new SessionExecutor(statements.getSessions(), queries));
         statements.registerFamily(
                 FileLoadParser::parseStatement, new FileLoadExecutor(loader.transactions(), fileSources));
+
+        statements.registerFamily(RoutineLoadParser::parseStatement, new RoutineLoadExecutor(this::connectToKafka));
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
@@ -137,6 +149,10 @@ public final class NodeServer {
         engine.registerSystemTable(history.createSystemTable());
         new InformationSchema(engine, node.metadata(), process.authenticator).registerTables();
         return statements;
+    }
+
+    private EventLog connectToKafka(RoutineLoadSpec spec) {
+        return new KafkaEventLog(spec, process.environment.scheduler());
     }
 
     private void registerRoutes(Router router, StatementService statements) {

@@ -22,6 +22,10 @@ public enum RecordType {
     FILE_LOAD(50, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_SPLIT(51, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_STATUS(52, KeyValueStore.Keyspace.STATE),
+    ROUTINE_LOAD(60, KeyValueStore.Keyspace.STATE),
+    ROUTINE_LOAD_TOTALS(61, KeyValueStore.Keyspace.STATE),
+    TOPIC_OFFSETS(62, KeyValueStore.Keyspace.STATE),
+    SKIPPED_RECORD(63, KeyValueStore.Keyspace.STATE),
     USER(70, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;

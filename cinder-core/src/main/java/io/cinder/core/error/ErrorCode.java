@@ -13,10 +13,12 @@ public enum ErrorCode {
     DATABASE_NOT_FOUND(ErrorCategory.NOT_FOUND),
     TABLE_NOT_FOUND(ErrorCategory.NOT_FOUND),
     PARTITION_NOT_FOUND(ErrorCategory.NOT_FOUND),
+    JOB_NOT_FOUND(ErrorCategory.NOT_FOUND),
     ALREADY_EXISTS(ErrorCategory.CONFLICT),
 
     // Input
     INVALID_OPTION(ErrorCategory.INVALID_REQUEST),
+    LOG_DISCONTINUITY(ErrorCategory.CONFLICT),
     INVALID_ROW(ErrorCategory.INVALID_REQUEST),
     MALFORMED_INPUT(ErrorCategory.INVALID_REQUEST),
     SOURCE_UNAVAILABLE(ErrorCategory.UNAVAILABLE),

@@ -96,7 +96,9 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
             case Long integer -> BigDecimal.valueOf(integer);
             case Number number
             when DoubleMath.isMathematicalInteger(number.doubleValue()) -> new BigDecimal(number.doubleValue());
-            default -> new BigDecimal(NumberText.normalizeNumber(formatTrimmed(value), syntax));
+            default ->
+                new BigDecimal(NumberText.normalizeNumber(
+                        formatTrimmed(value), value instanceof String ? syntax : ValueSyntax.DEFAULT));
         };
     }
 

@@ -11,6 +11,7 @@ import io.cinder.format.InputOptions;
 import io.cinder.load.pipeline.RowEncoder;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.net.URLDecoder;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -48,7 +49,8 @@ public final class FileOptions {
     }
 
     static RowEncoder createEncoder(Map<String, String> options, TableDefinition table, String uri) {
-        return new RowEncoder(InputOptions.parse(options, InputDialect.NATIVE), table, parsePathColumns(options, uri));
+        return new RowEncoder(
+                InputOptions.parse(options, InputDialect.NATIVE), table, parsePathColumns(options, uri), Instant.now());
     }
 
     private static Map<String, String> parsePathColumns(Map<String, String> options, String uri) {

@@ -9,12 +9,14 @@ import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.load.pipeline.InputFeeder.ReservedPart;
 import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,13 +96,26 @@ public final class LoadPipeline {
         return result;
     }
 
-    /// Parses the input as rows of `table`. Throws if the options do not fit the table.
-    public void startParsing(TableDefinition table, RowTally tally, SegmentSink sink) {
-
+    /// Parses the input as rows of `table`. If the options do not fit the table, it throws or fails the result.
+    public void startParsing(TableDefinition table, Instant currentTime, RowTally tally, SegmentSink sink) {
         var segments = new SegmentBuffer(context.scheduler(), account, sink, this::advance, this::cancel);
-        target = new Target(new RowEncoder(options, table, Map.of()), tally, segments);
-        processing = true;
-        advance();
+        Supplier<Target> binding =
+                () -> new Target(new RowEncoder(options, table, Map.of(), currentTime), tally, segments);
+        if (options.hasExpressions()) {
+            // Planning an expression takes too long for the event loop.
+            Futures.addCallback(
+                    context.submitTask(_ -> binding.get()), context.scheduler(), this::setTarget, this::cancel);
+        } else {
+            setTarget(binding.get());
+        }
+    }
+
+    private void setTarget(Target boundTarget) {
+        if (!processing) {
+            target = boundTarget;
+            processing = true;
+            advance();
+        }
     }
 
     /// Only hashes the rest of the input, and writes no more segments.

@@ -1,58 +1,66 @@
 package io.cinder.load.pipeline;
 
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputOptions;
 import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
 import io.cinder.format.parquet.RowGroupReader;
+import io.cinder.load.transform.RowMapping;
+import io.cinder.load.transform.RowTransformer;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.storage.segment.EncodedSegment;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /// Turns the records of one input into segments of a table. Immutable, and shared by the tasks of a load.
 public final class RowEncoder {
-    private final InputPlan plan;
-    private final TableSchema schema;
+    private final RowMapping mapping;
 
-    /// Throws if `options` do not fit `table`.
+    /// Throws if `options` do not fit `table`. See [RowMapping#create] for its cost.
     ///
     /// @param pathColumns values by name that a file's path supplies for all its rows
-    public RowEncoder(InputOptions options, TableDefinition table, Map<String, String> pathColumns) {
-        if (!options.assignments().isEmpty() || options.where() != null || !pathColumns.isEmpty()) {
-            throw new CinderException(ErrorCode.UNSUPPORTED, "Loads do not support SET, WHERE or COLUMNS FROM PATH");
-        }
-        this.schema = table.schema();
-        this.plan = InputPlan.create(options, schema.columns(), table.getTimeZone());
+    public RowEncoder(
+            InputOptions options, TableDefinition table, Map<String, String> pathColumns, Instant currentTime) {
+        List<Column> extraColumns = new ArrayList<>();
+        pathColumns.forEach((name, value) -> extraColumns.add(new Column(0, name, DataType.STRING, false, value)));
+        mapping = RowMapping.create(options, table, extraColumns, currentTime);
     }
 
     public InputPlan getPlan() {
-        return plan;
+        return mapping.getInputPlan();
     }
 
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
-        ColumnBatch batch = workspace.getBatch(plan);
+        ColumnBatch batch = workspace.getBatch(getPlan());
+        RowTransformer transformer = mapping.createTransformer();
         List<EncodedSegment> segments = new ArrayList<>();
-        Runnable addSegments = () -> segments.addAll(encodeRows(batch, workspace));
+        Runnable addSegments = () ->
+                segments.addAll(encodeRows(transformer.transformBatch(batch, workspace.parser::getRowLine), workspace));
         ParseResult result = workspace.parser.parseChunk(
-                chunk, batch, workspace.getMaxRowCount(schema.columns().size()), addSegments);
+                chunk,
+                batch,
+                workspace.getMaxRowCount(mapping.getSchema().columns().size()),
+                addSegments);
         addSegments.run();
-        return new EncodedChunk(result, segments, 0);
+        return new EncodedChunk(transformer.mergeResult(result), segments, transformer.getUnselectedRowCount());
     }
 
     /// Encodes the next rows of `rowGroup`.
     EncodedChunk encodeBatch(RowGroupReader rowGroup, TaskWorkspace workspace) throws IOException {
-        ColumnBatch batch = workspace.getBatch(plan);
-        return new EncodedChunk(rowGroup.readBatch(batch), encodeRows(batch, workspace), 0);
+        ColumnBatch batch = workspace.getBatch(getPlan());
+        RowTransformer transformer = mapping.createTransformer();
+        ParseResult result = rowGroup.readBatch(batch);
+        List<EncodedSegment> segments = encodeRows(transformer.transformBatch(batch, rowGroup::getRowLine), workspace);
+        return new EncodedChunk(transformer.mergeResult(result), segments, transformer.getUnselectedRowCount());
     }
 
     private List<EncodedSegment> encodeRows(ColumnBatch batch, TaskWorkspace workspace) {
-        return batch.getRowCount() == 0 ? List.of() : workspace.encoder.encodeBatch(schema, batch);
+        return batch.getRowCount() == 0 ? List.of() : workspace.encoder.encodeBatch(mapping.getSchema(), batch);
     }
 }

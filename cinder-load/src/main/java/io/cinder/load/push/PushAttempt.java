@@ -134,6 +134,7 @@ final class PushAttempt {
         try {
             pipeline.startParsing(
                     transaction.getTable().definition(),
+                    loader.node().environment().wallClock().instant(),
                     tally,
                     (segments, isLast) -> writeSegments(transaction, segments, isLast));
         } catch (CinderException failure) {

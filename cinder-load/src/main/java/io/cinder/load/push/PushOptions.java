@@ -26,8 +26,6 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
 
     private static final List<UnsupportedOption> UNSUPPORTED_OPTIONS = List.of(
             new UnsupportedOption("two_phase_commit", "false"),
-            new UnsupportedOption("where", ""),
-            new UnsupportedOption("partitions", ""),
             new UnsupportedOption("temporary_partitions", ""),
             new UnsupportedOption("negative", "false"),
             new UnsupportedOption("merge_type", "append"),
@@ -48,9 +46,6 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
             }
         }
         InputOptions input = InputOptions.parse(headers, dialect);
-        if (!input.assignments().isEmpty()) {
-            throw createUnsupportedError("columns", input.assignments().getFirst());
-        }
 
         return new PushOptions(
                 input, parseTimeout(headers.get("timeout")), parseFilterRatio(headers.get("max_filter_ratio")));

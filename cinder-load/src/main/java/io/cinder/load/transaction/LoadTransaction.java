@@ -7,6 +7,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// One open transaction, independent of the source of its rows. It belongs to the event loop.
@@ -75,9 +77,17 @@ public final class LoadTransaction {
 
     /// Fails with `TRANSACTION_ABORTED` if the transaction did not commit, and otherwise with `OUTCOME_UNKNOWN`.
     public CompletableFuture<CommitOutcome> commit(Fingerprint fingerprint, LoadCounters counters) {
+        return commit(fingerprint, counters, commit -> commit);
+    }
+
+    /// Commits through the command that `wrapper` makes, which changes other state in the same log entry.
+    public CompletableFuture<CommitOutcome> commit(
+            Fingerprint fingerprint,
+            LoadCounters counters,
+            Function<CommitTransaction, Command<CommitTransaction.Response>> wrapper) {
         long deadlineNanos =
                 context.getScheduler().getNanoTime() + getConfirmationTimeout().toNanos();
-        return sendCommit(fingerprint, counters, deadlineNanos).exceptionally(thrown -> {
+        return sendCommit(fingerprint, counters, wrapper, deadlineNanos).exceptionally(thrown -> {
             CinderException failure = CinderException.from(thrown);
             if (failure.getCode() == ErrorCode.TRANSACTION_ABORTED) {
                 throw failure;
@@ -120,7 +130,10 @@ public final class LoadTransaction {
     }
 
     private CompletableFuture<CommitOutcome> sendCommit(
-            Fingerprint fingerprint, LoadCounters counters, long deadlineNanos) {
+            Fingerprint fingerprint,
+            LoadCounters counters,
+            Function<CommitTransaction, Command<CommitTransaction.Response>> wrapper,
+            long deadlineNanos) {
         checkState(acknowledgements != null, "transactionId=%s is not prepared", id);
         var request = new CommitTransaction(
                 id,
@@ -131,7 +144,7 @@ public final class LoadTransaction {
                 counters,
                 router.getManifests(),
                 acknowledgements);
-        return context.callCoordinator(request).thenCompose(response -> switch (response) {
+        return context.callCoordinator(wrapper.apply(request)).thenCompose(response -> switch (response) {
             case CommitTransaction.Committed committed ->
                 CompletableFuture.completedFuture(new CommitOutcome.Committed(committed.commitIndex()));
             case CommitTransaction.LabelCommitted other ->
@@ -141,7 +154,7 @@ public final class LoadTransaction {
                         ErrorCode.TRANSACTION_ABORTED,
                         "transactionId=%s was aborted: %s".formatted(id, aborted.reason()));
             case CommitTransaction.StaleAcknowledgements _ ->
-                prepareAgain(deadlineNanos).thenCompose(_ -> sendCommit(fingerprint, counters, deadlineNanos));
+                prepareAgain(deadlineNanos).thenCompose(_ -> sendCommit(fingerprint, counters, wrapper, deadlineNanos));
         });
     }
 

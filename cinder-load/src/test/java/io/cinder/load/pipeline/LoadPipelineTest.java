@@ -15,6 +15,7 @@ import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +55,12 @@ class LoadPipelineTest {
             tally = new RowTally(maxFilterRatio);
             LoadPipeline pipeline =
                     pipelines.createPipeline(upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
-            result = pipeline.start(() -> pipeline.startParsing(TestRows.TABLE, tally, (written, isLast) -> {
-                segments.addAll(written);
-                lastFlags.add(isLast);
-                return sinkReadiness;
-            }));
+            result = pipeline.start(
+                    () -> pipeline.startParsing(TestRows.TABLE, Instant.EPOCH, tally, (written, isLast) -> {
+                        segments.addAll(written);
+                        lastFlags.add(isLast);
+                        return sinkReadiness;
+                    }));
             loads.add(this);
         }
 

@@ -89,10 +89,16 @@ class ArchitectureTest {
     private static GivenClassesConjunction selectProtocolCode() {
         return noClasses()
                 .that()
-                .resideInAnyPackage(
-                        Stream.of("protocol", "coordinator", "storage", "load.transaction", "load.push", "query.scan")
-                                .map(ArchitectureTest::getPackages)
-                                .toArray(String[]::new))
+                .resideInAnyPackage(Stream.of(
+                                "protocol",
+                                "coordinator",
+                                "storage",
+                                "load.transaction",
+                                "load.push",
+                                "load.routine",
+                                "query.scan")
+                        .map(ArchitectureTest::getPackages)
+                        .toArray(String[]::new))
                 .and()
                 .resideOutsideOfPackages(getPackages("protocol.transport"), getPackages("coordinator.store"));
     }

@@ -1,0 +1,160 @@
+package io.cinder.coordinator.routine;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.protocol.routine.AddTopicPartitions;
+import io.cinder.protocol.routine.AlterRoutineLoad;
+import io.cinder.protocol.routine.CreateRoutineLoad;
+import io.cinder.protocol.routine.JobEpoch;
+import io.cinder.protocol.routine.OffsetRequest;
+import io.cinder.protocol.routine.ReportJobError;
+import io.cinder.protocol.routine.RoutineLoadJob;
+import io.cinder.protocol.routine.RoutineLoadJob.State;
+import io.cinder.protocol.routine.SetRoutineLoadState;
+import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.protocol.rpc.Empty;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/// The commands that create and change routine loads. Confined to the event loop.
+final class JobCommands {
+    /// Each job costs threads and broker connections on up to `maxTaskCount` nodes.
+    private static final int MAX_ACTIVE_JOB_COUNT = 100;
+
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final RoutineLoadJobs jobs;
+    private final OffsetStore offsets;
+    private final StoredCounter jobIds;
+
+    JobCommands(StateStore store, CatalogState catalog, RoutineLoadJobs jobs, OffsetStore offsets) {
+        this.store = store;
+        this.catalog = catalog;
+        this.jobs = jobs;
+        this.offsets = offsets;
+        jobIds = store.openCounter("routineLoadId");
+    }
+
+    void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(CreateRoutineLoad.class, this::createJob);
+        handlers.addDdlCommand(AlterRoutineLoad.class, this::alterJob);
+        handlers.addDdlCommand(SetRoutineLoadState.class, this::setState);
+        handlers.addCommand(ReportJobError.class, this::pauseAfterError);
+        handlers.addCommand(AddTopicPartitions.class, this::addPartitions);
+    }
+
+    private void createJob(CreateRoutineLoad command) {
+        DatabaseId databaseId = catalog.findTable(command.tableId())
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND,
+                        "The table with tableId=%s was dropped".formatted(command.tableId())))
+                .getDescriptor()
+                .databaseId();
+        if (jobs.streamActiveJobs()
+                .anyMatch(job -> job.name().equalsIgnoreCase(command.name()) && jobs.isInDatabase(job, databaseId))) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS, "Routine load '%s' already exists".formatted(command.name()));
+        }
+        if (jobs.streamActiveJobs().count() >= MAX_ACTIVE_JOB_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The cluster already has the maximum of %d routine loads".formatted(MAX_ACTIVE_JOB_COUNT));
+        }
+        long epochMillis = store.getStamp().epochMillis();
+        var job = new RoutineLoadJob(
+                new JobEpoch(jobIds.getValue() + 1, 1),
+                command.name(),
+                command.tableId(),
+                command.userName(),
+                command.spec(),
+                State.RUNNING,
+                "",
+                epochMillis,
+                epochMillis);
+        setStart(job, command.start());
+        jobIds.advanceTo(job.getId());
+        jobs.putJob(job);
+    }
+
+    private void alterJob(AlterRoutineLoad command) {
+        RoutineLoadJob job = jobs.findJobInEpoch(command.epoch())
+                .filter(current -> current.state() == State.PAUSED)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Only a paused routine load can be altered, by one statement at a time"));
+        RoutineLoadJob altered = job.advanceEpoch(command.spec(), job.state(), job.reason(), job.changeEpochMillis());
+        if (!OffsetStore.Key.of(altered).equals(OffsetStore.Key.of(job))
+                || !altered.spec().partitions().equals(job.spec().partitions())) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The topic, partitions and offset_group of a routine load cannot change; stop it and create another");
+        }
+        if (command.start() != null) {
+            setStart(altered, command.start());
+        }
+        jobs.putJob(altered);
+    }
+
+    /// Changes nothing if it throws.
+    private void setStart(RoutineLoadJob job, OffsetRequest request) {
+        OffsetStore.Key key = OffsetStore.Key.of(job);
+        List<Integer> partitions = job.spec().listPartitions(request.partitionCount());
+        // A new topic ID discards the offsets of all partitions, so it affects jobs on other partitions too.
+        boolean affectsAllPartitions = offsets.hasOtherTopicId(key, request.topicId());
+        Optional<RoutineLoadJob> conflictingJob = jobs.streamActiveJobs()
+                .filter(other -> other.getId() != job.getId()
+                        && OffsetStore.Key.of(other).equals(key))
+                .filter(other -> affectsAllPartitions || partitions.stream().anyMatch(other.spec()::consumesPartition))
+                .findFirst();
+        if (conflictingJob.isPresent()) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "Routine load '%s' already loads topic '%s' into this table; stop it, or set offset_group to a new name to load the records twice"
+                            .formatted(conflictingJob.get().name(), key.topic()));
+        }
+        offsets.putOffsets(key, offsets.resolveRequest(key, job.spec(), request));
+    }
+
+    private void setState(SetRoutineLoadState command) {
+        RoutineLoadJob job = jobs.findJob(command.jobId())
+                .filter(RoutineLoadJob::isActive)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.JOB_NOT_FOUND,
+                        "The routine load with jobId=%d has stopped".formatted(command.jobId())));
+        if (job.state() != command.state()) {
+            jobs.setState(
+                    job,
+                    command.state(),
+                    command.state() == State.RUNNING ? "" : "Requested by user " + command.userName());
+        }
+    }
+
+    private Empty pauseAfterError(ReportJobError report) {
+        jobs.findJobInEpoch(report.epoch())
+                .filter(job ->
+                        job.state() == State.RUNNING && offsets.getOffsets(job).containsOffsets(report.offsets()))
+                .ifPresent(job -> jobs.setState(job, State.PAUSED, report.reason()));
+        return Empty.INSTANCE;
+    }
+
+    /// A new partition starts at 0, not at its first retained offset, so that retention cannot skip records
+    /// silently.
+    private Empty addPartitions(AddTopicPartitions command) {
+        jobs.findJobInEpoch(command.epoch()).ifPresent(job -> {
+            TopicOffsets stored = offsets.getOffsets(job);
+            Map<Integer, TopicOffsets.Position> positions = new TreeMap<>(stored.positions());
+            job.spec()
+                    .listPartitions(command.partitionCount())
+                    .forEach(partition -> positions.putIfAbsent(partition, TopicOffsets.Position.of(0)));
+            offsets.putOffsets(OffsetStore.Key.of(job), new TopicOffsets(stored.topicId(), positions));
+        });
+        return Empty.INSTANCE;
+    }
+}

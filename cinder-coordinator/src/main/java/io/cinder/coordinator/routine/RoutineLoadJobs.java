@@ -1,0 +1,138 @@
+package io.cinder.coordinator.routine;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.coordinator.transaction.TransactionCommitter;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.routine.CommitRoutineBatch;
+import io.cinder.protocol.routine.JobEpoch;
+import io.cinder.protocol.routine.ListRoutineLoads;
+import io.cinder.protocol.routine.ListSkippedRecords;
+import io.cinder.protocol.routine.RoutineLoadJob;
+import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.protocol.rpc.Empty;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/// The replicated routine loads: their records, their reads and their removal. Confined to the event loop.
+public final class RoutineLoadJobs {
+    /// Stopped jobs stay only for `SHOW ALL ROUTINE LOAD`.
+    private static final int MAX_STOPPED_JOB_COUNT = 100;
+
+    /// Deletes the jobs and offsets of a dropped table.
+    @TypeId(650)
+    record RemoveTableJobs(TableId tableId) implements Command<Empty> {}
+
+    private final StateStore store;
+    private final CatalogState catalog;
+    private final StoredMap<RoutineLoadJob> storedJobs;
+    private final Map<Long, RoutineLoadJob> jobsById = new TreeMap<>();
+    private final OffsetStore offsets;
+    private final JobStatistics statistics;
+
+    public RoutineLoadJobs(StateStore store, CatalogState catalog) {
+        this.store = store;
+        this.catalog = catalog;
+        storedJobs = store.openMap(RecordType.ROUTINE_LOAD, RoutineLoadJob.class);
+        storedJobs.forEachValue(job -> jobsById.put(job.getId(), job));
+        offsets = new OffsetStore(store);
+        statistics = new JobStatistics(store);
+    }
+
+    public void registerHandlers(
+            HandlerRegistry handlers, OpenTransactions transactions, TransactionCommitter committer) {
+        new JobCommands(store, catalog, this, offsets).registerHandlers(handlers);
+        handlers.addCommand(
+                CommitRoutineBatch.class,
+                new BatchCommitter(this, offsets, statistics, transactions, committer)::commitBatch);
+        handlers.addInternalCommand(RemoveTableJobs.class, this::removeTableJobs);
+        handlers.addRead(ListRoutineLoads.class, this::listJobs);
+        handlers.addRead(
+                ListSkippedRecords.class,
+                read -> new ListSkippedRecords.Response(statistics.listSkippedRecords(read.jobId())));
+    }
+
+    /// Returns a command for each dropped table that still has offsets.
+    public List<Command<?>> planRemovals() {
+        return offsets.streamTableIds()
+                .filter(tableId -> catalog.findTable(tableId).isEmpty())
+                .<Command<?>>map(RemoveTableJobs::new)
+                .toList();
+    }
+
+    Optional<RoutineLoadJob> findJob(long jobId) {
+        return Optional.ofNullable(jobsById.get(jobId));
+    }
+
+    /// Returns the job if `epoch` is still its current one.
+    Optional<RoutineLoadJob> findJobInEpoch(JobEpoch epoch) {
+        return findJob(epoch.jobId()).filter(job -> job.epoch().equals(epoch));
+    }
+
+    Stream<RoutineLoadJob> streamActiveJobs() {
+        return jobsById.values().stream().filter(RoutineLoadJob::isActive);
+    }
+
+    boolean isInDatabase(RoutineLoadJob job, DatabaseId databaseId) {
+        return catalog.findTable(job.tableId())
+                .filter(table -> table.getDescriptor().databaseId().equals(databaseId))
+                .isPresent();
+    }
+
+    /// Returns the offsets of the partitions that `job` consumes.
+    TopicOffsets getOffsets(RoutineLoadJob job) {
+        TopicOffsets stored = offsets.getOffsets(job);
+        return job.spec().partitions().isEmpty() ? stored : stored.selectPartitions(job.spec()::consumesPartition);
+    }
+
+    void putJob(RoutineLoadJob job) {
+        jobsById.put(job.getId(), job);
+        storedJobs.putValue(job.getId(), job);
+        List<RoutineLoadJob> stoppedJobs =
+                jobsById.values().stream().filter(other -> !other.isActive()).toList();
+        if (stoppedJobs.size() > MAX_STOPPED_JOB_COUNT) {
+            removeJob(Collections.min(stoppedJobs, Comparator.comparingLong(RoutineLoadJob::changeEpochMillis)));
+        }
+    }
+
+    void setState(RoutineLoadJob job, RoutineLoadJob.State state, String reason) {
+        putJob(job.advanceEpoch(job.spec(), state, reason, store.getStamp().epochMillis()));
+    }
+
+    private ListRoutineLoads.Response listJobs(ListRoutineLoads read) {
+        return new ListRoutineLoads.Response(jobsById.values().stream()
+                .filter(job -> isInDatabase(job, read.databaseId()))
+                .map(job -> {
+                    JobStatistics.Totals totals = statistics.getTotals(job.getId());
+                    return new ListRoutineLoads.JobStatus(
+                            job, getOffsets(job), totals.counters(), totals.commitCount());
+                })
+                .toList());
+    }
+
+    private void removeTableJobs(RemoveTableJobs command) {
+        jobsById.values().stream()
+                .filter(job -> job.tableId().equals(command.tableId()))
+                .toList()
+                .forEach(this::removeJob);
+        offsets.removeTable(command.tableId());
+    }
+
+    private void removeJob(RoutineLoadJob job) {
+        jobsById.remove(job.getId());
+        storedJobs.deleteValue(job.getId());
+        statistics.removeJob(job.getId());
+    }
+}

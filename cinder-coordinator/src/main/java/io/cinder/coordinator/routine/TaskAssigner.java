@@ -1,0 +1,120 @@
+package io.cinder.coordinator.routine;
+
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.routine.ListRoutineTasks;
+import io.cinder.protocol.routine.PollRoutineTasks;
+import io.cinder.protocol.routine.PollRoutineTasks.Assignment;
+import io.cinder.protocol.routine.PollRoutineTasks.TaskReport;
+import io.cinder.protocol.routine.RoutineLoadJob;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// Decides, for one leader term, which nodes consume and monitor each routine load. Confined to the event loop.
+public final class TaskAssigner {
+    /// Four missed polls. A wrong verdict costs only a repeated fetch, so this is far below the node timeout.
+    private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+    /// A new leader first hears from the running tasks, so that a failover moves nothing.
+    private static final long ADOPTION_MILLIS = 1_000;
+    /// Long enough to average over many batches.
+    private static final long RATE_SAMPLE_MILLIS = 10_000;
+
+    private record Poll(PollRoutineTasks request, long logTimeMillis) {}
+
+    private static final class JobPlacement {
+        final PartitionBalancer balancer = new PartitionBalancer();
+
+        @Nullable
+        NodeId monitor;
+
+        long nextSampleMillis;
+    }
+
+    private final RoutineLoadJobs jobs;
+    private final NodeRegistry nodes;
+    private final long termStartMillis;
+    private final Map<NodeId, Poll> pollsByNode = new LinkedHashMap<>();
+    private final Map<Long, JobPlacement> placementsByJob = new TreeMap<>();
+
+    public TaskAssigner(RoutineLoadJobs jobs, NodeRegistry nodes, long logTimeMillis) {
+        this.jobs = jobs;
+        this.nodes = nodes;
+        this.termStartMillis = logTimeMillis;
+    }
+
+    public PollRoutineTasks.Response handlePoll(PollRoutineTasks request, long logTimeMillis) {
+        NodeId nodeId = request.node().nodeId();
+        if (!nodes.isCurrent(request.node()) || !nodes.getNode(nodeId).isActive()) {
+            return new PollRoutineTasks.Response(List.of());
+        }
+        pollsByNode.put(nodeId, new Poll(request, logTimeMillis));
+        for (TaskReport task : request.tasks()) {
+            getPlacement(task.jobId()).balancer.adoptPartitions(nodeId, task.partitions());
+        }
+        return new PollRoutineTasks.Response(jobs.streamActiveJobs()
+                .flatMap(job -> findAssignment(job, nodeId).stream())
+                .toList());
+    }
+
+    public ListRoutineTasks.Response listTasks() {
+        List<ListRoutineTasks.Task> tasks = new ArrayList<>();
+        pollsByNode.forEach((nodeId, poll) -> poll.request()
+                .tasks()
+                .forEach(report -> tasks.add(new ListRoutineTasks.Task(
+                        nodes.getNode(nodeId).descriptor().name(), report))));
+        return new ListRoutineTasks.Response(tasks);
+    }
+
+    /// The leader's periodic pass. It revises the assignments, and returns the commands that clean up after
+    /// `DROP`.
+    public List<Command<?>> runPass(long logTimeMillis) {
+        pollsByNode.values().removeIf(poll -> logTimeMillis - poll.logTimeMillis() > SILENCE_TIMEOUT_MILLIS);
+        placementsByJob
+                .keySet()
+                .removeIf(jobId ->
+                        jobs.findJob(jobId).filter(RoutineLoadJob::isActive).isEmpty());
+        if (logTimeMillis - termStartMillis >= ADOPTION_MILLIS && !pollsByNode.isEmpty()) {
+            jobs.streamActiveJobs().forEach(job -> placeJob(job, logTimeMillis));
+        }
+        return jobs.planRemovals();
+    }
+
+    private void placeJob(RoutineLoadJob job, long logTimeMillis) {
+        JobPlacement placement = getPlacement(job.getId());
+        List<NodeId> candidates = new ArrayList<>(pollsByNode.keySet());
+        // A different order for each job spreads many jobs over the cluster.
+        Collections.shuffle(candidates, new SplittableRandom(job.getId()));
+        if (!pollsByNode.containsKey(placement.monitor)) {
+            placement.monitor = candidates.getFirst();
+        }
+        Map<Integer, Long> offsets = jobs.getOffsets(job).getOffsets();
+        if (logTimeMillis >= placement.nextSampleMillis) {
+            placement.balancer.sampleOffsets(offsets);
+            placement.nextSampleMillis = logTimeMillis + RATE_SAMPLE_MILLIS;
+        }
+        placement.balancer.assignPartitions(
+                offsets.keySet(), candidates, job.spec().maxTaskCount());
+    }
+
+    private Optional<Assignment> findAssignment(RoutineLoadJob job, NodeId nodeId) {
+        JobPlacement placement = getPlacement(job.getId());
+        List<Integer> partitions =
+                job.state() == RoutineLoadJob.State.RUNNING ? placement.balancer.getPartitions(nodeId) : List.of();
+        boolean monitorsTopic = nodeId.equals(placement.monitor);
+        return partitions.isEmpty() && !monitorsTopic
+                ? Optional.empty()
+                : Optional.of(new Assignment(job, jobs.getOffsets(job), partitions, monitorsTopic));
+    }
+
+    private JobPlacement getPlacement(long jobId) {
+        return placementsByJob.computeIfAbsent(jobId, _ -> new JobPlacement());
+    }
+}

@@ -1,0 +1,123 @@
+package io.cinder.load.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Maps;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.SslConfigs;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+
+/// Translates the `FROM KAFKA` properties of a job into client settings.
+///
+/// Only listed properties pass. Others could load classes (`sasl.jaas.config`), read the server's files
+/// (`ssl.keystore.location`), or skip records (`auto.offset.reset`).
+public final class KafkaSettings {
+    public static final String BROKER_LIST = "kafka_broker_list";
+    /// A broker answers in milliseconds. A statement that names an unreachable one should fail soon.
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final String PREFIX = "property.";
+    private static final String USER_NAME = "sasl.username";
+    private static final String PASSWORD = "sasl.password";
+    private static final List<String> SECRET_NAMES =
+            List.of(PASSWORD, SslConfigs.SSL_KEYSTORE_KEY_CONFIG, SslConfigs.SSL_KEY_PASSWORD_CONFIG);
+    private static final List<String> PASSED_NAMES = List.of(
+            CommonClientConfigs.CLIENT_RACK_CONFIG,
+            CommonClientConfigs.CLIENT_ID_CONFIG,
+            CommonClientConfigs.SECURITY_PROTOCOL_CONFIG,
+            SaslConfigs.SASL_MECHANISM,
+            SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG,
+            SslConfigs.SSL_KEYSTORE_CERTIFICATE_CHAIN_CONFIG,
+            SslConfigs.SSL_KEYSTORE_KEY_CONFIG,
+            SslConfigs.SSL_KEY_PASSWORD_CONFIG,
+            SslConfigs.SSL_ENDPOINT_IDENTIFICATION_ALGORITHM_CONFIG);
+
+    /// The client properties that a job may state.
+    public static final List<String> PROPERTY_NAMES = Stream.concat(
+                    PASSED_NAMES.stream(), Stream.of(USER_NAME, PASSWORD, CommonClientConfigs.GROUP_ID_CONFIG))
+            .map(name -> PREFIX + name)
+            .toList();
+
+    private KafkaSettings() {}
+
+    public static Map<String, String> maskSecrets(Map<String, String> properties) {
+        return Maps.transformEntries(
+                properties, (name, value) -> SECRET_NAMES.stream().anyMatch(name::endsWith) ? "******" : value);
+    }
+
+    static Map<String, Object> createClientSettings(Map<String, String> properties) {
+        Map<String, Object> settings = new HashMap<>();
+        for (String name : PASSED_NAMES) {
+            settings.computeIfAbsent(name, _ -> properties.get(PREFIX + name));
+        }
+        settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, requireNonNull(properties.get(BROKER_LIST)));
+        settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
+        settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
+        settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
+        settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        if (settings.containsKey(SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG)) {
+            settings.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
+        }
+        if (settings.containsKey(SslConfigs.SSL_KEYSTORE_KEY_CONFIG)) {
+            settings.put(SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM");
+        }
+        if (properties
+                .getOrDefault(PREFIX + CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "")
+                .toUpperCase(Locale.ROOT)
+                .contains("SASL")) {
+            settings.put(SaslConfigs.SASL_JAAS_CONFIG, formatLogin(properties));
+        }
+        return settings;
+    }
+
+    static Map<String, Object> createConsumerSettings(Map<String, String> properties, int maxFetchBytes) {
+        Map<String, Object> settings = createClientSettings(properties);
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, maxFetchBytes);
+        // The default of 500 makes the fixed cost of a poll significant for rows of 100 bytes.
+        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4_000);
+        return settings;
+    }
+
+    private static String formatLogin(Map<String, String> properties) {
+        String mechanism = properties.getOrDefault(PREFIX + SaslConfigs.SASL_MECHANISM, "");
+        Class<?> loginModule = switch (mechanism) {
+            case "PLAIN" -> PlainLoginModule.class;
+            case "SCRAM-SHA-256", "SCRAM-SHA-512" -> ScramLoginModule.class;
+            default ->
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "property.sasl.mechanism must be PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512, but is '%s'"
+                                .formatted(mechanism));
+        };
+        return "%s required username=%s password=%s;"
+                .formatted(
+                        loginModule.getName(),
+                        quoteCredential(properties, USER_NAME),
+                        quoteCredential(properties, PASSWORD));
+    }
+
+    private static String quoteCredential(Map<String, String> properties, String name) {
+        String value = properties.get(PREFIX + name);
+        if (value == null || CharMatcher.javaIsoControl().matchesAnyOf(value)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION, "SASL needs %s%s, without control characters".formatted(PREFIX, name));
+        }
+        return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    }
+}

@@ -1,0 +1,89 @@
+package io.cinder.load.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.load.routine.EventLog;
+import io.cinder.load.routine.EventLog.OffsetQuery;
+import io.cinder.protocol.routine.RoutineLoadSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/// Blocking metadata requests for one topic.
+final class TopicAdmin implements AutoCloseable {
+    private final String topic;
+    private final Admin admin;
+
+    TopicAdmin(RoutineLoadSpec spec) {
+        topic = spec.topic();
+        admin = Admin.create(KafkaSettings.createClientSettings(spec.sourceProperties()));
+    }
+
+    EventLog.Topic describeTopic() throws ExecutionException, InterruptedException {
+        TopicDescription description = requireNonNull(
+                admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic));
+        int partitionCount = description.partitions().size();
+        if (partitionCount > RoutineLoadSpec.MAX_PARTITION_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Topic '%s' has %d partitions, but the limit is %d"
+                            .formatted(topic, partitionCount, RoutineLoadSpec.MAX_PARTITION_COUNT));
+        }
+        return new EventLog.Topic(description.topicId().toString(), partitionCount);
+    }
+
+    Map<Integer, Long> findOffsets(Collection<Integer> partitions, OffsetQuery query)
+            throws ExecutionException, InterruptedException {
+        return switch (query) {
+            case OffsetQuery.Beginning _ -> listOffsets(partitions, OffsetSpec.earliest());
+            case OffsetQuery.End _ -> listOffsets(partitions, OffsetSpec.latest());
+            case OffsetQuery.AtTime(Instant time) -> {
+                // The end is read first, so that a record that arrives between the two requests is not skipped.
+                Map<Integer, Long> offsets = listOffsets(partitions, OffsetSpec.latest());
+                offsets.putAll(listOffsets(partitions, OffsetSpec.forTimestamp(Math.max(time.toEpochMilli(), 0))));
+                yield offsets;
+            }
+        };
+    }
+
+    void commitGroupOffsets(String groupId, Map<Integer, Long> offsets)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, OffsetAndMetadata> request = new HashMap<>();
+        offsets.forEach((partition, offset) ->
+                request.put(new TopicPartition(topic, partition), new OffsetAndMetadata(offset)));
+        admin.alterConsumerGroupOffsets(groupId, request).all().get();
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+
+    /// Omits the partitions in which `spec` selects nothing.
+    private Map<Integer, Long> listOffsets(Collection<Integer> partitions, OffsetSpec spec)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        partitions.forEach(partition -> request.put(new TopicPartition(topic, partition), spec));
+        Map<Integer, Long> offsets = new TreeMap<>();
+        admin.listOffsets(request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                .all()
+                .get()
+                .forEach((partition, result) -> offsets.put(partition.partition(), result.offset()));
+        offsets.values().removeIf(offset -> offset < 0);
+        return offsets;
+    }
+}

@@ -1,0 +1,195 @@
+package io.cinder.load.routine;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.runtime.Futures;
+import io.cinder.load.transaction.BeginOutcome;
+import io.cinder.load.transaction.CommitOutcome;
+import io.cinder.load.transaction.LoadTransaction;
+import io.cinder.load.transaction.TransactionRequest;
+import io.cinder.load.transform.RowMapping;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.routine.CommitRoutineBatch;
+import io.cinder.protocol.routine.PollRoutineTasks;
+import io.cinder.protocol.routine.RoutineLoadJob;
+import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.protocol.transaction.LoadSource;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Loads some partitions of one job epoch, as a chain of transactions. It belongs to the event loop.
+///
+/// The next batch is fetched and encoded while the previous one commits. The task never recovers from a failure,
+/// not even from an unknown outcome: it ends, and its successor starts from the offsets that the coordinator has
+/// stored.
+final class ConsumerTask {
+    private static final Logger LOG = LoggerFactory.getLogger(ConsumerTask.class);
+    /// A batch stores no label, so nothing reads its fingerprint.
+    private static final Fingerprint NO_FINGERPRINT = new Fingerprint(0, 0, 0);
+
+    /// @param mapping only a worker may call it
+    private record Binding(TaskContext.Target target, Supplier<RowMapping> mapping) {}
+
+    private final TaskContext context;
+    private final RoutineLoadJob job;
+    private final List<Integer> partitions;
+    private final IntSupplier batchBytes;
+    private final EventLog log;
+    private TopicOffsets committedOffsets;
+    private String lastError;
+    private boolean stopped;
+
+    /// @param lastError the failure of the previous task, which is reported until this one has made a round trip
+    ConsumerTask(
+            TaskContext context, PollRoutineTasks.Assignment assignment, IntSupplier batchBytes, String lastError) {
+        this.context = context;
+        this.job = assignment.job();
+        this.partitions = assignment.partitions();
+        this.batchBytes = batchBytes;
+        this.lastError = lastError;
+        log = context.connector().connect(job.spec());
+        committedOffsets = assignment.offsets().selectPartitions(new HashSet<>(partitions)::contains);
+    }
+
+    void start() {
+        continueWith(
+                context.readTarget(job).thenCompose(target -> context.submitWork(() -> bindTarget(target))),
+                binding -> commitWhenEncoded(binding, readBatch(binding, committedOffsets)));
+    }
+
+    /// A commit that is under way still finishes or aborts.
+    void stop() {
+        if (!stopped) {
+            stopped = true;
+            log.close();
+        }
+    }
+
+    boolean isRunning(PollRoutineTasks.Assignment assignment) {
+        return !stopped && job.epoch().equals(assignment.job().epoch()) && partitions.equals(assignment.partitions());
+    }
+
+    PollRoutineTasks.TaskReport getReport() {
+        return new PollRoutineTasks.TaskReport(job.getId(), partitions, lastError);
+    }
+
+    /// Runs on a worker. Binding turns `NOW()` into a constant, so a mapping that uses it is bound for each
+    /// batch.
+    private Binding bindTarget(TaskContext.Target target) {
+        Function<Instant, RowMapping> mappingAtTime =
+                time -> EventEncoder.createMapping(job.spec(), target.table().definition(), time);
+        InstantSource clock = context.loader().node().environment().wallClock();
+        RowMapping mapping = mappingAtTime.apply(clock.instant());
+        return new Binding(
+                target, mapping.readsCurrentTime() ? () -> mappingAtTime.apply(clock.instant()) : () -> mapping);
+    }
+
+    /// The result is empty if the log had nothing new.
+    private CompletableFuture<Optional<EventEncoder.Result>> readBatch(Binding binding, TopicOffsets start) {
+        return log.fetchBatch(start, batchBytes.getAsInt())
+                .thenCompose(batch -> batch.hasProgress()
+                        ? context.encodeEvents(
+                                        batch,
+                                        binding.mapping(),
+                                        job.spec().errorTolerance().allowsSkipping())
+                                .thenApply(Optional::of)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private void commitWhenEncoded(Binding binding, CompletableFuture<Optional<EventEncoder.Result>> reading) {
+        continueWith(reading, batch -> {
+            CompletableFuture<Optional<EventEncoder.Result>> nextReading =
+                    readBatch(binding, batch.map(EventEncoder.Result::end).orElse(committedOffsets));
+            CompletableFuture<?> commit =
+                    batch.isPresent() ? loadBatch(binding.target(), batch.get()) : CompletableFuture.allOf();
+            continueWith(commit, _ -> {
+                lastError = "";
+                commitWhenEncoded(binding, nextReading);
+            });
+        });
+    }
+
+    private CompletableFuture<?> loadBatch(TaskContext.Target target, EventEncoder.Result batch) {
+        var request = new TransactionRequest(
+                target.databaseName(),
+                target.table().getName(),
+                null,
+                job.userName(),
+                context.config().transactionTimeout(),
+                LoadSource.ROUTINE_LOAD);
+        return context.loader()
+                .transactions()
+                .beginTransaction(request)
+                .thenCompose(outcome -> {
+                    LoadTransaction transaction = ((BeginOutcome.Started) outcome).transaction();
+                    return commitSegments(transaction, target.table(), batch).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            transaction.abort(CinderException.from(failure).getMessage());
+                        }
+                    });
+                })
+                .thenRun(() -> {
+                    committedOffsets = batch.end();
+                    context.metrics().recordBatch(batch.counters());
+                    if (batch.blockingRecord() != null) {
+                        throw new CinderException(
+                                ErrorCode.INVALID_ROW, batch.blockingRecord().formatPauseReason());
+                    }
+                });
+    }
+
+    private CompletableFuture<CommitOutcome> commitSegments(
+            LoadTransaction transaction, TableDescriptor encodedTable, EventEncoder.Result batch) {
+        if (!transaction.getTable().equals(encodedTable)) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.TRANSACTION_ABORTED, "The table changed after the batch was encoded"));
+        }
+        return transaction
+                .prepare(batch.segments())
+                .thenCompose(_ -> transaction.commit(
+                        NO_FINGERPRINT,
+                        batch.counters(),
+                        commit -> new CommitRoutineBatch(
+                                commit, job.epoch(), batch.start(), batch.end(), batch.skippedRecords())));
+    }
+
+    private <T> void continueWith(CompletableFuture<T> step, Consumer<T> nextStep) {
+        Futures.addCallback(
+                step,
+                context.getScheduler(),
+                value -> {
+                    if (!stopped) {
+                        nextStep.accept(value);
+                    }
+                },
+                this::handleFailure);
+    }
+
+    private void handleFailure(CinderException failure) {
+        if (stopped) {
+            return;
+        }
+        stop();
+        if (!failure.getCode().isRetryable()) {
+            context.pauseJob(job, committedOffsets, failure.getMessage());
+        } else if (!failure.getMessage().equals(lastError)) {
+            LOG.info(
+                    "Restarting the task of routineLoad={} partitions={}: {}",
+                    job.name(),
+                    partitions,
+                    failure.getMessage());
+            lastError = failure.getMessage();
+        }
+    }
+}

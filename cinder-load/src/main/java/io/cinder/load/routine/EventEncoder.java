@@ -1,0 +1,154 @@
+package io.cinder.load.routine;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.format.ChunkParser;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.format.InputPlan;
+import io.cinder.format.ParseResult;
+import io.cinder.format.RejectedRow;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.load.transform.RowMapping;
+import io.cinder.load.transform.RowTransformer;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.routine.RoutineLoadSpec;
+import io.cinder.protocol.routine.SkippedRecord;
+import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.EncodedSegment;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Turns batches of records into segments. It holds only scratch memory; one worker at a time uses it.
+public final class EventEncoder {
+    private static final Column PARTITION = new Column(0, "__kafka_partition", DataType.INT, false);
+    private static final Column OFFSET = new Column(1, "__kafka_offset", DataType.BIGINT, false);
+    private static final Column TIMESTAMP = new Column(2, "__kafka_timestamp", DataType.DATETIME, true);
+    /// Short records of a wide table expand a hundredfold, so they are parsed in slices of about this many
+    /// values.
+    private static final int SLICE_VALUE_COUNT = 1 << 20;
+    private static final long MAX_TIMESTAMP_MILLIS =
+            Instant.parse("9999-12-30T00:00:00Z").toEpochMilli();
+
+    /// The outcome of the records from `start` to `end`.
+    ///
+    /// @param blockingRecord an invalid record at `end` that the job may not skip
+    record Result(
+            TopicOffsets start,
+            TopicOffsets end,
+            List<EncodedSegment> segments,
+            LoadCounters counters,
+            List<SkippedRecord> skippedRecords,
+            @Nullable SkippedRecord blockingRecord) {}
+
+    private final ChunkParser parser = new ChunkParser();
+    private final BatchEncoder encoder = new BatchEncoder();
+    private int sliceStart;
+    private List<Column> parsedColumns = List.of();
+    private ColumnBatch parsedRows = ColumnBatch.create(List.of(), 0);
+
+    /// Binds a job's options to its table, or throws if they do not fit it. It may compile expressions.
+    public static RowMapping createMapping(RoutineLoadSpec spec, TableDefinition table, Instant currentTime) {
+        return RowMapping.create(
+                InputOptions.parse(spec.properties(), InputDialect.NATIVE),
+                table,
+                List.of(PARTITION, OFFSET, TIMESTAMP),
+                currentTime);
+    }
+
+    /// @param allowsSkipping if false, `batch` is cut before its first invalid record, so that the job stops just
+    ///     there
+    Result encodeEvents(EventBatch batch, RowMapping mapping, boolean allowsSkipping) {
+        SkippedRecord blockingRecord = null;
+        while (true) {
+            RowTransformer transformer = mapping.createTransformer((column, vector, rowCount) -> {
+                for (int row = 0; row < rowCount; row++) {
+                    vector.setObject(row, readOrigin(getEvent(batch, getRowLine(row)), column, mapping));
+                }
+            });
+            List<EncodedSegment> segments = new ArrayList<>();
+            ParseResult result = transformer.mergeResult(encodeSlices(batch, mapping, transformer, segments));
+            List<SkippedRecord> invalidRecords = result.rejectedRows().stream()
+                    .map(row -> locateRow(batch, row))
+                    .toList();
+            if (allowsSkipping || invalidRecords.isEmpty()) {
+                var counters = new LoadCounters(
+                        segments.stream().mapToLong(EncodedSegment::rowCount).sum(),
+                        result.rejectedRowCount(),
+                        transformer.getUnselectedRowCount() + batch.countEmptyValues(),
+                        batch.getValueBytes());
+                return new Result(batch.getStart(), batch.getEnd(), segments, counters, invalidRecords, blockingRecord);
+            }
+            blockingRecord = invalidRecords.getFirst();
+            batch.truncateEvents(
+                    Math.toIntExact(result.rejectedRows().getFirst().line() - 1));
+        }
+    }
+
+    private ColumnBatch reserveRows(InputPlan plan) {
+        if (!plan.getColumns().equals(parsedColumns)) {
+            parsedColumns = plan.getColumns();
+            parsedRows = plan.createBatch();
+        }
+        return parsedRows;
+    }
+
+    /// Adds the valid rows to `segments`, and returns what the parser rejected.
+    private ParseResult encodeSlices(
+            EventBatch batch, RowMapping mapping, RowTransformer transformer, List<EncodedSegment> segments) {
+        int eventCount = batch.getEvents().size();
+        int sliceEventCount =
+                Math.ceilDiv(SLICE_VALUE_COUNT, mapping.getSchema().columns().size());
+        List<RejectedRow> rejectedRows = new ArrayList<>();
+        long rejectedRowCount = 0;
+        for (sliceStart = 0; sliceStart < eventCount; sliceStart += sliceEventCount) {
+            ColumnBatch rows = reserveRows(mapping.getInputPlan());
+            ParseResult slice = batch.parseValues(
+                    sliceStart,
+                    Math.min(sliceStart + sliceEventCount, eventCount),
+                    parser,
+                    mapping.getInputPlan(),
+                    rows);
+            rejectedRowCount += slice.rejectedRowCount();
+            slice.rejectedRows().stream()
+                    .limit((long) RejectionLog.MAX_DETAIL_COUNT - rejectedRows.size())
+                    .forEach(row -> rejectedRows.add(row.addLineOffset(sliceStart)));
+            ColumnBatch tableRows = transformer.transformBatch(rows, this::getRowLine);
+            if (tableRows.getRowCount() > 0) {
+                segments.addAll(encoder.encodeBatch(mapping.getSchema(), tableRows));
+            }
+        }
+        return new ParseResult(eventCount, rejectedRowCount, rejectedRows, null);
+    }
+
+    private long getRowLine(int row) {
+        return sliceStart + parser.getRowLine(row);
+    }
+
+    private static @Nullable Object readOrigin(EventBatch.Event event, Column column, RowMapping mapping) {
+        if (column.id() != TIMESTAMP.id()) {
+            return column.id() == PARTITION.id() ? event.partition() : event.offset();
+        }
+        boolean hasTimestamp = event.timestampMillis() >= 0 && event.timestampMillis() <= MAX_TIMESTAMP_MILLIS;
+        return hasTimestamp
+                ? LocalDateTime.ofInstant(
+                        Instant.ofEpochMilli(event.timestampMillis()),
+                        mapping.getInputPlan().getCaster().timeZone())
+                : null;
+    }
+
+    private static SkippedRecord locateRow(EventBatch batch, RejectedRow row) {
+        EventBatch.Event event = getEvent(batch, row.line());
+        return new SkippedRecord(event.partition(), event.offset(), row.column(), row.value(), row.cause());
+    }
+
+    private static EventBatch.Event getEvent(EventBatch batch, long line) {
+        return batch.getEvents().get(Math.toIntExact(line - 1));
+    }
+}

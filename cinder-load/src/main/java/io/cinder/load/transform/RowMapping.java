@@ -1,0 +1,88 @@
+package io.cinder.load.transform;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputOptions;
+import io.cinder.format.InputPlan;
+import io.cinder.format.convert.DefaultWriter;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.statement.PartitionNames;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+
+/// A load's options bound to its table: how to parse the input, and how to compute and select rows. Immutable.
+public final class RowMapping {
+    private final TableSchema schema;
+    private final TransformPlan transformPlan;
+    private final boolean readsCurrentTime;
+    private final InputPlan inputPlan;
+    private final ImmutableSet<Long> partitionKeys;
+
+    private RowMapping(InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
+        schema = table.schema();
+        var binder =
+                new ExpressionBinder(Objects.requireNonNullElse(options.timeZone(), table.getTimeZone()), currentTime);
+        var planner = new TransformPlanner(options, schema, extraColumns, binder);
+        transformPlan = planner.createPlan();
+        readsCurrentTime = planner.mentionsCurrentTime();
+        inputPlan = InputPlan.create(
+                options,
+                listFieldNames(options, schema, extraColumns),
+                transformPlan.parsedColumns(),
+                table.getTimeZone());
+        partitionKeys = options.partitionNames().stream()
+                .map(name -> PartitionNames.parseName(schema.partitioning(), name))
+                .collect(ImmutableSet.toImmutableSet());
+    }
+
+    /// Throws if `options` do not fit `table`. With expressions or extra columns it takes milliseconds, so the
+    /// event loop must not call it then.
+    ///
+    /// @param extraColumns values that the source supplies besides the fields; each fills the table column of its
+    ///     name
+    /// @param currentTime the value of `NOW()`
+    public static RowMapping create(
+            InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
+        return new RowMapping(options, table, extraColumns, currentTime);
+    }
+
+    /// Returns the names of the input's fields. By default they are the columns that the source does not supply.
+    static List<String> listFieldNames(InputOptions options, TableSchema schema, List<Column> extraColumns) {
+        return !options.fieldNames().isEmpty()
+                ? options.fieldNames()
+                : schema.columns().stream()
+                        .map(Column::name)
+                        .filter(name -> !Iterables.any(
+                                extraColumns, extra -> extra.name().equalsIgnoreCase(name)))
+                        .toList();
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    public InputPlan getInputPlan() {
+        return inputPlan;
+    }
+
+    public boolean readsCurrentTime() {
+        return readsCurrentTime;
+    }
+
+    /// Creates a transformer for one chunk, in which each extra column has its default value.
+    public RowTransformer createTransformer() {
+        return createTransformer((column, vector, rowCount) -> new DefaultWriter(column, vector).fillRows(0, rowCount));
+    }
+
+    public RowTransformer createTransformer(RowTransformer.ExtraColumnSource extraColumnSource) {
+        return new RowTransformer(
+                transformPlan,
+                inputPlan.getCaster(),
+                extraColumnSource,
+                partitionKeys.isEmpty() ? null : new PartitionFilter(schema, partitionKeys));
+    }
+}

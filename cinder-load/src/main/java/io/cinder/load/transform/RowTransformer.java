@@ -1,0 +1,213 @@
+package io.cinder.load.transform;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TypeKind;
+import io.cinder.core.schema.Values;
+import io.cinder.format.ParseResult;
+import io.cinder.format.RejectedRow;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.value.Excerpts;
+import io.cinder.format.value.InvalidValueException;
+import io.cinder.format.value.ValueCaster;
+import io.cinder.sql.expression.Casts;
+import io.cinder.sql.expression.Evaluator;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.TypeRules;
+import io.cinder.sql.expression.Vectors;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Applies a [RowMapping] to the batches of one chunk. A row whose expression fails, or whose result does not fit
+/// its column exactly, is rejected like an invalid field. Not thread-safe.
+public final class RowTransformer {
+    /// A double identifies every decimal number of up to this many digits.
+    private static final int EXACT_DOUBLE_DIGITS = 15;
+
+    /// Supplies the extra columns that the expressions read.
+    @FunctionalInterface
+    public interface ExtraColumnSource {
+        /// Writes the values for the `rowCount` rows of the parsed batch.
+        void fillVector(Column column, ColumnVector vector, int rowCount);
+    }
+
+    private interface RowCheck {
+        void checkRow(int row) throws InvalidValueException;
+    }
+
+    private final TransformPlan plan;
+    private final ValueCaster caster;
+    private final ExtraColumnSource extraColumnSource;
+    private final @Nullable PartitionFilter partitionFilter;
+    private final RejectionLog rejections = new RejectionLog();
+    private long unselectedRowCount;
+
+    /// The remaining rows of the current batch, with all columns so far.
+    private ColumnBatch rows = new ColumnBatch(List.of(), 0);
+    private IntToLongFunction lineOfRow = _ -> 0;
+
+    RowTransformer(
+            TransformPlan plan,
+            ValueCaster caster,
+            ExtraColumnSource extraColumnSource,
+            @Nullable PartitionFilter partitionFilter) {
+        this.plan = plan;
+        this.caster = caster;
+        this.extraColumnSource = extraColumnSource;
+        this.partitionFilter = partitionFilter;
+    }
+
+    /// Returns the table rows for `parsedRows`, with which they may share memory.
+    public ColumnBatch transformBatch(ColumnBatch parsedRows, IntToLongFunction lineOfParsedRow) {
+        rows = parsedRows;
+        lineOfRow = lineOfParsedRow;
+        for (Column column : plan.extraColumns()) {
+            ColumnVector vector = ColumnVector.create(column.type(), rows.getRowCount());
+            extraColumnSource.fillVector(column, vector, rows.getRowCount());
+            appendVector(vector);
+        }
+        applyFilter(plan.precedingFilter());
+        plan.assignments().forEach(this::applyAssignment);
+        applyFilter(plan.filter());
+        if (partitionFilter != null) {
+            ColumnBatch tableRows = selectTableColumns();
+            rejectRows(row -> partitionFilter.checkRow(tableRows, row), null, _ -> null);
+        }
+        return selectTableColumns();
+    }
+
+    /// Adds the rows that this transformer rejected to the result of parsing the same chunk.
+    public ParseResult mergeResult(ParseResult parsed) {
+        if (rejections.getRowCount() == 0) {
+            return parsed;
+        }
+        List<RejectedRow> firstRows = Stream.concat(
+                        parsed.rejectedRows().stream(),
+                        ParseResult.of(0, rejections, line -> line, null).rejectedRows().stream())
+                .sorted(Comparator.comparingLong(RejectedRow::line))
+                .limit(RejectionLog.MAX_DETAIL_COUNT)
+                .toList();
+        return new ParseResult(
+                parsed.lineCount(),
+                parsed.rejectedRowCount() + rejections.getRowCount(),
+                firstRows,
+                parsed.fatalError());
+    }
+
+    public long getUnselectedRowCount() {
+        return unselectedRowCount;
+    }
+
+    private void applyFilter(@Nullable Expression condition) {
+        if (condition != null) {
+            ColumnVector result = evaluateExpression(condition, null);
+            Evaluator evaluated = _ -> result;
+            int[] selectedRows = evaluated.selectRows(rows);
+            unselectedRowCount += rows.getRowCount() - selectedRows.length;
+            retainRows(selectedRows);
+        }
+    }
+
+    private void applyAssignment(TransformPlan.Assignment assignment) {
+        Column target = assignment.target();
+        ColumnVector results = evaluateExpression(assignment.expression(), target.name());
+        ColumnVector values = ColumnVector.create(target.type(), rows.getRowCount());
+        appendVector(values);
+        rejectRows(
+                row -> values.setObject(row, castResult(target, results.getObject(row))),
+                target.name(),
+                results::getObject);
+    }
+
+    private @Nullable Object castResult(Column target, @Nullable Object result) throws InvalidValueException {
+        if (result == null) {
+            if (!target.nullable()) {
+                throw new InvalidValueException("the expression is NULL, but the column is NOT NULL");
+            }
+            return null;
+        }
+        Object value = caster.castValue(
+                target.type(),
+                result instanceof Boolean flag && target.type().kind() != TypeKind.BOOLEAN
+                        ? (Object) (flag ? 1L : 0L)
+                        : result);
+        if (result instanceof Double
+                && TypeRules.isExact(target.type())
+                && countDigits(Casts.convertToDecimal(value)) > EXACT_DOUBLE_DIGITS) {
+            throw new InvalidValueException(
+                    "the expression is a DOUBLE, which has too few digits for this value; CAST its operands to DECIMAL");
+        }
+        return value;
+    }
+
+    private static int countDigits(BigDecimal number) {
+        BigDecimal stripped = number.stripTrailingZeros();
+        return stripped.precision() - Math.min(stripped.scale(), 0);
+    }
+
+    /// Evaluates `expression` for the rows that remain after those for which it fails are rejected.
+    private ColumnVector evaluateExpression(Expression expression, @Nullable String columnName) {
+        Evaluator evaluator = Evaluator.compileExpression(expression);
+        try {
+            return evaluator.evaluateBatch(rows);
+        } catch (CinderException _) {
+            ColumnBatch allRows = rows;
+            rejectRows(row -> evaluateRow(evaluator, allRows, row), columnName, _ -> null);
+            return evaluator.evaluateBatch(rows);
+        }
+    }
+
+    private static void evaluateRow(Evaluator evaluator, ColumnBatch batch, int row) throws InvalidValueException {
+        try {
+            evaluator.evaluateBatch(Vectors.gatherRows(batch, new int[] {row}));
+        } catch (CinderException failure) {
+            throw new InvalidValueException("the expression failed: " + failure.getMessage());
+        }
+    }
+
+    private void rejectRows(RowCheck check, @Nullable String columnName, IntFunction<@Nullable Object> valueOfRow) {
+        int[] validRows = new int[rows.getRowCount()];
+        int validCount = 0;
+        for (int row = 0; row < validRows.length; row++) {
+            try {
+                check.checkRow(row);
+                validRows[validCount++] = row;
+            } catch (InvalidValueException exception) {
+                Object value = valueOfRow.apply(row);
+                rejections.addRow(
+                        Math.toIntExact(lineOfRow.applyAsLong(row)),
+                        () -> new RejectionLog.Detail(
+                                columnName,
+                                value == null ? null : Excerpts.formatText(Values.formatValue(value)),
+                                exception.getMessage()));
+            }
+        }
+        retainRows(Arrays.copyOf(validRows, validCount));
+    }
+
+    private void retainRows(int[] retainedRows) {
+        if (retainedRows.length < rows.getRowCount()) {
+            IntToLongFunction previousLines = lineOfRow;
+            lineOfRow = row -> previousLines.applyAsLong(retainedRows[row]);
+            rows = Vectors.gatherRows(rows, retainedRows);
+        }
+    }
+
+    private void appendVector(ColumnVector vector) {
+        rows = new ColumnBatch(
+                Stream.concat(rows.getVectors().stream(), Stream.of(vector)).toList(), rows.getRowCount());
+    }
+
+    private ColumnBatch selectTableColumns() {
+        return new ColumnBatch(
+                plan.outputIndexes().stream().map(rows::getVector).toList(), rows.getRowCount());
+    }
+}

@@ -1,0 +1,33 @@
+package io.cinder.load.transform;
+
+import io.cinder.core.schema.Column;
+import io.cinder.sql.expression.Expression;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// The steps from parsed rows to table rows.
+///
+/// Expressions read a batch of the `parsedColumns`, then the `extraColumns`, then the results of earlier
+/// `assignments`.
+///
+/// @param outputIndexes the position of each table column in that batch
+record TransformPlan(
+        List<Column> parsedColumns,
+        List<Column> extraColumns,
+        @Nullable Expression precedingFilter,
+        List<Assignment> assignments,
+        @Nullable Expression filter,
+        List<Integer> outputIndexes) {
+    record Assignment(Column target, Expression expression) {}
+
+    static TransformPlan createIdentity(List<Column> columns) {
+        return new TransformPlan(
+                columns,
+                List.of(),
+                null,
+                List.of(),
+                null,
+                IntStream.range(0, columns.size()).boxed().toList());
+    }
+}

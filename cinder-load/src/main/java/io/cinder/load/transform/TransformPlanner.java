@@ -1,0 +1,202 @@
+package io.cinder.load.transform;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputOptions;
+import io.cinder.sql.expression.Coercions;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.expression.TypeRules;
+import io.cinder.sql.planner.ExpressionParser;
+import io.cinder.sql.statement.SqlText;
+import io.cinder.sql.statement.Token;
+import io.cinder.sql.statement.TokenCursor;
+import io.cinder.sql.statement.Tokenizer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Resolves the names and types in a load's expressions. It runs the SQL planner, so it belongs on a worker.
+final class TransformPlanner {
+    /// Holds every BIGINT, and leaves a product of two such fields 20 integer digits.
+    private static final DataType EXACT_FIELD_TYPE = DataType.ofDecimal(38, 9);
+
+    private record AssignmentText(Column target, String expression) {}
+
+    private final InputOptions options;
+    private final TableSchema schema;
+    private final ExpressionBinder binder;
+    private final List<AssignmentText> assignmentTexts = new ArrayList<>();
+    private final Set<String> assignedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> mentionedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final List<Column> extraColumns;
+
+    TransformPlanner(InputOptions options, TableSchema schema, List<Column> availableColumns, ExpressionBinder binder) {
+        this.options = options;
+        this.schema = schema;
+        this.binder = binder;
+        for (String text : options.assignments()) {
+            TokenCursor tokens = new TokenCursor(text);
+            String name = tokens.parseIdentifier();
+            tokens.expect("=");
+            addAssignment(name, tokens.takeRemainingText());
+        }
+        for (Column column : availableColumns) {
+            if (schema.findColumn(column.name()).isPresent() && !assignedNames.contains(column.name())) {
+                addAssignment(column.name(), SqlText.quoteIdentifier(column.name()));
+            }
+        }
+        Stream.concat(
+                        assignmentTexts.stream().map(AssignmentText::expression),
+                        Stream.of(options.precedingFilter(), options.where()).filter(Objects::nonNull))
+                .flatMap(text -> Tokenizer.tokenize(text).stream())
+                .filter(Token::isIdentifier)
+                .forEach(token -> mentionedNames.add(token.text()));
+        extraColumns = availableColumns.stream()
+                .filter(column -> mentionedNames.contains(column.name()))
+                .toList();
+    }
+
+    /// SQL computes with text in floating point, which would round long numbers. So the fields without a column
+    /// are first planned as text, and again as numbers if that is how the expressions use them.
+    TransformPlan createPlan() {
+        if (assignmentTexts.isEmpty() && !options.hasExpressions()) {
+            return TransformPlan.createIdentity(schema.columns());
+        }
+        List<Column> columns = new ArrayList<>(schema.columns().stream()
+                .filter(column -> !assignedNames.contains(column.name()))
+                .toList());
+        int firstUntypedIndex = columns.size();
+        findUntypedFieldNames().forEach(name -> columns.add(new Column(0, name, DataType.STRING, true)));
+        TransformPlan textPlan = bindExpressions(List.copyOf(columns));
+        for (int index = firstUntypedIndex; index < columns.size(); index++) {
+            columns.set(index, new Column(0, columns.get(index).name(), inferFieldType(textPlan, index), true));
+        }
+        return columns.equals(textPlan.parsedColumns()) ? textPlan : bindExpressions(List.copyOf(columns));
+    }
+
+    boolean mentionsCurrentTime() {
+        return Stream.of(
+                        "now",
+                        "current_timestamp",
+                        "localtimestamp",
+                        "utc_timestamp",
+                        "curdate",
+                        "current_date",
+                        "unix_timestamp")
+                .anyMatch(mentionedNames::contains);
+    }
+
+    private void addAssignment(String name, String expression) {
+        Column target = schema.findColumn(name)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "Option columns assigns to '%s', which is not a column of the table".formatted(name)));
+        if (!assignedNames.add(name)) {
+            throw new CinderException(ErrorCode.INVALID_OPTION, "Option columns assigns to '%s' twice".formatted(name));
+        }
+        assignmentTexts.add(new AssignmentText(target, expression));
+    }
+
+    /// Returns the fields that an expression reads, and that are not loaded into a column as they are.
+    private List<String> findUntypedFieldNames() {
+        return RowMapping.listFieldNames(options, schema, extraColumns).stream()
+                .filter(name -> mentionedNames.contains(name)
+                        && (assignedNames.contains(name)
+                                || schema.findColumn(name).isEmpty()))
+                .toList();
+    }
+
+    private TransformPlan bindExpressions(List<Column> parsedColumns) {
+        Map<String, Expression.Reference> scope = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        int columnCount = 0;
+        for (Column column : Iterables.concat(parsedColumns, extraColumns)) {
+            scope.put(column.name(), new Expression.Reference(columnCount++, column.type()));
+        }
+        Expression precedingFilter = bindCondition("preceding_filter", options.precedingFilter(), scope);
+        // If a name is both a field and a target, assignments see the field, and the filter sees the result.
+        Map<String, Expression.Reference> results = new LinkedHashMap<>();
+        List<TransformPlan.Assignment> assignments = new ArrayList<>();
+        for (AssignmentText text : assignmentTexts) {
+            assignments.add(
+                    new TransformPlan.Assignment(text.target(), bindExpression("columns", text.expression(), scope)));
+            var result = new Expression.Reference(columnCount++, text.target().type());
+            results.put(text.target().name(), result);
+            scope.putIfAbsent(text.target().name(), result);
+        }
+        scope.putAll(results);
+        return new TransformPlan(
+                parsedColumns,
+                extraColumns,
+                precedingFilter,
+                assignments,
+                bindCondition("where", options.where(), scope),
+                schema.columns().stream()
+                        .map(column -> requireNonNull(scope.get(column.name())).columnIndex())
+                        .toList());
+    }
+
+    private @Nullable Expression bindCondition(
+            String optionName, @Nullable String text, Map<String, Expression.Reference> scope) {
+        return text == null
+                ? null
+                : Coercions.castExpression(bindExpression(optionName, text, scope), DataType.BOOLEAN);
+    }
+
+    private Expression bindExpression(String optionName, String text, Map<String, Expression.Reference> scope) {
+        List<Column> columns = new ArrayList<>();
+        scope.forEach((name, reference) -> columns.add(new Column(columns.size(), name, reference.type(), true)));
+        List<Expression.Reference> references = List.copyOf(scope.values());
+        try {
+            return ExpressionParser.parseExpression(text, columns, binder)
+                    .replaceReferences(reference -> references.get(reference.columnIndex()));
+        } catch (CinderException failure) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Option %s has the invalid expression '%s': %s".formatted(optionName, text, failure.getMessage()),
+                    failure);
+        }
+    }
+
+    private static DataType inferFieldType(TransformPlan plan, int columnIndex) {
+        Predicate<Expression> readsField =
+                expression -> expression.streamColumnIndexes().anyMatch(index -> index == columnIndex);
+        List<Expression> readers = Stream.concat(
+                        plan.assignments().stream().map(TransformPlan.Assignment::expression),
+                        Stream.of(plan.precedingFilter(), plan.filter()).filter(Objects::nonNull))
+                .filter(readsField)
+                .toList();
+        var field = new Expression.Reference(columnIndex, DataType.STRING);
+        if (readers.isEmpty() || readers.stream().anyMatch(expression -> readsAsText(expression, field))) {
+            return DataType.STRING;
+        }
+        long floatingPointTargetCount = plan.assignments().stream()
+                .filter(assignment ->
+                        TypeRules.isFloatingPoint(assignment.target().type())
+                                && readsField.test(assignment.expression()))
+                .count();
+        return floatingPointTargetCount == readers.size() ? DataType.DOUBLE : EXACT_FIELD_TYPE;
+    }
+
+    private static boolean readsAsText(Expression expression, Expression field) {
+        if (expression instanceof Expression.Call call) {
+            return !call.equals(Coercions.castExpression(field, DataType.DOUBLE))
+                    && call.arguments().stream().anyMatch(argument -> readsAsText(argument, field));
+        }
+        return expression.equals(field);
+    }
+}

@@ -1,0 +1,142 @@
+package io.cinder.load.transform;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.ChunkParser;
+import io.cinder.format.InputChunk;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.format.ParseResult;
+import io.cinder.format.RejectedRow;
+import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RowMappingTest {
+    private static final List<Column> COLUMNS = List.of(
+            new Column(0, "id", DataType.BIGINT, false),
+            new Column(1, "amount", DataType.ofDecimal(6, 2), true),
+            new Column(2, "sold_on", DataType.DATE, true),
+            new Column(3, "tag", DataType.ofVarchar(4), true, "none"));
+    private static final TableDefinition TABLE = new TableDefinition(
+            "sales",
+            new TableSchema(1, COLUMNS, List.of(0), List.of(0), 1, new Partitioning(2, PartitionUnit.MONTH)),
+            1,
+            Map.of());
+
+    private record Outcome(String rows, List<String> rejections, long unselectedRowCount) {}
+
+    @Test
+    void computesExactlyWithFieldsThatAreNotColumns() {
+        Outcome outcome = load(
+                "9007199254740993,0.1999,x,ab\n1,,y,cd",
+                Map.of(
+                        "columns",
+                        "code, price, unused, name, id = code + 2, amount = price * 100, tag = upper(name), sold_on = curdate()"));
+        assertThat(outcome)
+                .isEqualTo(new Outcome(
+                        "[[9007199254740995, 19.99, 2027-01-08, AB], [3, null, 2027-01-08, CD]]", List.of(), 0));
+    }
+
+    @Test
+    void filtersOnFieldsBeforeAndOnResultsAfterAssignments() {
+        Outcome outcome = load(
+                "1,100\n2,999999999\n3,250\n4,\\N",
+                Map.of(
+                        "columns",
+                        "id, amount, amount = amount / 100",
+                        "preceding_filter",
+                        "id <> 2",
+                        "where",
+                        "amount < 2"));
+        assertThat(outcome).isEqualTo(new Outcome("[[1, 1.00, null, none]]", List.of(), 3));
+    }
+
+    @Test
+    void rejectsEachRowWhoseExpressionFailsOrDoesNotFit() {
+        Outcome outcome = load(
+                "0,a,2027-01-01\n3,a,2027-01-01\n4,abc,2027-01-01\nshort\n6,a,never\n\\N,a,2027-01-01\n8,ab,2027-01-01",
+                Map.of(
+                        "columns",
+                        "code, name, stamp, id = code / 2, tag = concat(name, name), sold_on = date(stamp)",
+                        "preceding_filter",
+                        "ifnull(code + 0, 1) <> 0"));
+        assertThat(outcome.rows()).isEqualTo("[[4, null, 2027-01-01, abab]]");
+        assertThat(outcome.rejections())
+                .satisfiesExactly(
+                        message -> assertThat(message).contains("line 2, column id, value '1.5", "rounding"),
+                        message -> assertThat(message).contains("line 3, column tag, value 'abcabc'", "too long"),
+                        message -> assertThat(message).contains("line 4", "expected 3 columns"),
+                        message -> assertThat(message).contains("line 5, column sold_on", "never"),
+                        message -> assertThat(message).contains("line 6, column id", "NOT NULL"));
+    }
+
+    @Test
+    void rejectsAFloatingPointResultThatMayHaveLostDigits() {
+        Outcome outcome = load("9007199254740993", Map.of("columns", "code, id = trim(code) + 0"));
+        assertThat(outcome.rejections()).singleElement().asString().contains("CAST its operands to DECIMAL");
+    }
+
+    @Test
+    void rejectsRowsOutsideTheNamedPartitions() {
+        Outcome outcome = load("1,,2027-01-31,a\n2,,2027-02-01,b\n3,,,c", Map.of("partitions", "p202701, pdefault"));
+        assertThat(outcome.rows()).isEqualTo("[[1, null, 2027-01-31, a], [3, null, null, c]]");
+        assertThat(outcome.rejections()).singleElement().asString().contains("line 2", "p202702");
+    }
+
+    @Test
+    void fillsAColumnFromTheSourceInsteadOfAField() {
+        Column pathColumn = new Column(0, "sold_on", DataType.STRING, false, "20270108");
+        assertThat(load("1,2.5,a", Map.of("columns", "id = id + 1"), pathColumn).rows())
+                .isEqualTo("[[2, 2.50, 2027-01-08, a]]");
+    }
+
+    @Test
+    void refusesUnknownNames() {
+        assertThatThrownBy(() -> load("", Map.of("columns", "id, total = 1"))).hasMessageContaining("'total'");
+        assertThatThrownBy(() -> load("", Map.of("where", "total > 1")))
+                .hasMessageContaining("Option where")
+                .hasMessageContaining("total");
+    }
+
+    private static Outcome load(String csv, Map<String, String> options, Column... extraColumns) {
+        RowMapping mapping = RowMapping.create(
+                InputOptions.parse(options, InputDialect.NATIVE),
+                TABLE,
+                List.of(extraColumns),
+                Instant.parse("2027-01-08T12:00:00Z"));
+        String padding = " ".repeat(InputChunk.PADDING_BYTES);
+        InputChunk chunk = mapping.getInputPlan()
+                .createSplitter()
+                .cutChunk(
+                        (padding + csv + padding).getBytes(UTF_8),
+                        padding.length(),
+                        padding.length() + csv.length(),
+                        true);
+        ChunkParser parser = new ChunkParser();
+        ColumnBatch parsedRows = mapping.getInputPlan().createBatch();
+        ParseResult parseResult = parser.parseChunk(chunk, parsedRows);
+        RowTransformer transformer = mapping.createTransformer();
+        ColumnBatch rows = transformer.transformBatch(parsedRows, parser::getRowLine);
+        return new Outcome(
+                IntStream.range(0, rows.getRowCount())
+                        .mapToObj(rows::getRow)
+                        .toList()
+                        .toString(),
+                transformer.mergeResult(parseResult).rejectedRows().stream()
+                        .map(RejectedRow::formatMessage)
+                        .toList(),
+                transformer.getUnselectedRowCount());
+    }
+}

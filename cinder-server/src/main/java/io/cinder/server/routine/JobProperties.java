@@ -1,0 +1,132 @@
+package io.cinder.server.routine;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputFormat;
+import io.cinder.format.InputOptions;
+import io.cinder.load.kafka.KafkaSettings;
+import io.cinder.protocol.routine.RoutineLoadSpec;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/// Validates the properties that define a routine load.
+final class JobProperties {
+    static final String PARTITIONS = "kafka_partitions";
+
+    private static final String TOPIC = "kafka_topic";
+    private static final String OFFSET_GROUP = "offset_group";
+    private static final String TASK_COUNT = "desired_concurrent_number";
+    private static final String MAX_ERROR_NUMBER = "max_error_number";
+    private static final String MAX_FILTER_RATIO = "max_filter_ratio";
+    private static final String MAX_BATCH_ROWS = "max_batch_rows";
+    /// Upper bounds of Doris and StarRocks. Cinder's batches are below the smallest values that those accept.
+    private static final Map<String, Long> BATCH_BOUND_MINIMUMS =
+            Map.of("max_batch_interval", 1L, "max_batch_size", 100L << 20);
+    private static final List<String> JOB_NAMES =
+            List.of(OFFSET_GROUP, TASK_COUNT, MAX_ERROR_NUMBER, MAX_FILTER_RATIO, MAX_BATCH_ROWS);
+    private static final Pattern TOPIC_NAME = Pattern.compile("[\\w.-]{1,249}");
+    // The defaults of Doris.
+    private static final int DEFAULT_TASK_COUNT = 5;
+    private static final int DEFAULT_BATCH_ROW_COUNT = 200_000;
+    private static final int BATCHES_PER_ERROR_WINDOW = 10;
+
+    private JobProperties() {}
+
+    static RoutineLoadSpec parseSpec(Map<String, String> properties, Map<String, String> sourceProperties) {
+        checkNames(
+                "PROPERTIES",
+                InputOptions.findUnknownNames(properties),
+                Iterables.concat(JOB_NAMES, BATCH_BOUND_MINIMUMS.keySet()));
+        checkNames(
+                "FROM KAFKA",
+                sourceProperties.keySet(),
+                Iterables.concat(List.of(KafkaSettings.BROKER_LIST, TOPIC, PARTITIONS), KafkaSettings.PROPERTY_NAMES));
+        BATCH_BOUND_MINIMUMS.forEach(
+                (name, minimum) -> parseNumber(properties, name, minimum, minimum, Long.MAX_VALUE));
+        InputOptions input = InputOptions.parse(properties, InputDialect.NATIVE);
+        if (input.format() == InputFormat.PARQUET
+                || input.needsDecoding()
+                || input.skippedLineCount() > 0
+                || input.headerLineCount() > 0) {
+            throw createError("Records must be UTF-8 with format csv or json, without header lines or compress_type");
+        }
+        String topic = sourceProperties.getOrDefault(TOPIC, "");
+        if (!TOPIC_NAME.matcher(topic).matches()
+                || sourceProperties.getOrDefault(KafkaSettings.BROKER_LIST, "").isBlank()) {
+            throw createError("FROM KAFKA needs kafka_broker_list and a valid kafka_topic");
+        }
+        return new RoutineLoadSpec(
+                topic,
+                properties.getOrDefault(OFFSET_GROUP, ""),
+                parsePartitions(sourceProperties.getOrDefault(PARTITIONS, "")),
+                (int) parseNumber(properties, TASK_COUNT, DEFAULT_TASK_COUNT, 1, RoutineLoadSpec.MAX_PARTITION_COUNT),
+                parseTolerance(properties),
+                new TreeMap<>(properties),
+                new TreeMap<>(sourceProperties));
+    }
+
+    static List<Integer> parsePartitions(String text) {
+        List<Integer> partitions = splitList(text).stream()
+                .map(item -> (int) parseNumber(PARTITIONS, item, 0, RoutineLoadSpec.MAX_PARTITION_COUNT - 1))
+                .toList();
+        if (new HashSet<>(partitions).size() < partitions.size()) {
+            throw createError("kafka_partitions='%s' repeats a partition".formatted(text));
+        }
+        return partitions;
+    }
+
+    static List<String> splitList(String text) {
+        return text.isBlank() ? List.of() : Splitter.on(',').trimResults().splitToList(text);
+    }
+
+    static CinderException createError(String message) {
+        return new CinderException(ErrorCode.INVALID_OPTION, message);
+    }
+
+    /// Either limit alone allows skipping. If both are set, both apply.
+    private static RoutineLoadSpec.ErrorTolerance parseTolerance(Map<String, String> properties) {
+        Double maxRatio = Doubles.tryParse(properties.getOrDefault(MAX_FILTER_RATIO, "1"));
+        if (maxRatio == null || !(maxRatio >= 0 && maxRatio <= 1)) {
+            throw createError("max_filter_ratio must be a number from 0 to 1, but is '%s'"
+                    .formatted(properties.get(MAX_FILTER_RATIO)));
+        }
+        long defaultRowCount = properties.containsKey(MAX_FILTER_RATIO) ? Long.MAX_VALUE : 0;
+        return new RoutineLoadSpec.ErrorTolerance(
+                parseNumber(properties, MAX_ERROR_NUMBER, defaultRowCount, 0, Long.MAX_VALUE),
+                maxRatio,
+                BATCHES_PER_ERROR_WINDOW
+                        * parseNumber(properties, MAX_BATCH_ROWS, DEFAULT_BATCH_ROW_COUNT, 1, Integer.MAX_VALUE));
+    }
+
+    private static void checkNames(String clause, Collection<String> names, Iterable<String> knownNames) {
+        for (String name : names) {
+            if (!Iterables.contains(knownNames, name)) {
+                throw createError("%s of a routine load does not support '%s'; docs/kafka-loads.md lists the properties"
+                        .formatted(clause, name));
+            }
+        }
+    }
+
+    private static long parseNumber(
+            Map<String, String> properties, String name, long defaultValue, long min, long max) {
+        String text = properties.get(name);
+        return text == null ? defaultValue : parseNumber(name, text, min, max);
+    }
+
+    private static long parseNumber(String name, String text, long min, long max) {
+        Long value = Longs.tryParse(text);
+        if (value == null || value < min || value > max) {
+            throw createError("%s must be an integer from %d to %d, but is '%s'".formatted(name, min, max, text));
+        }
+        return value;
+    }
+}

@@ -1,0 +1,203 @@
+package io.cinder.server.routine;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.format.value.ValueCaster;
+import io.cinder.load.routine.EventEncoder;
+import io.cinder.load.routine.EventLog;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.routine.AlterRoutineLoad;
+import io.cinder.protocol.routine.CreateRoutineLoad;
+import io.cinder.protocol.routine.ListRoutineLoads;
+import io.cinder.protocol.routine.ListRoutineLoads.JobStatus;
+import io.cinder.protocol.routine.ListSkippedRecords;
+import io.cinder.protocol.routine.OffsetRequest;
+import io.cinder.protocol.routine.RoutineLoadJob.State;
+import io.cinder.protocol.routine.RoutineLoadSpec;
+import io.cinder.protocol.routine.SetRoutineLoadState;
+import io.cinder.protocol.routine.SkippedRecord;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.server.sql.ResultTable;
+import io.cinder.server.sql.StatementContext;
+import io.cinder.server.sql.StatementExecutor;
+import io.cinder.server.sql.StatementResult;
+import io.cinder.sql.statement.QualifiedName;
+import io.cinder.sql.statement.RoutineLoadStatement;
+import io.cinder.sql.statement.RowFilter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs [RoutineLoadStatement]s. `CREATE` and `ALTER` make the servers connect to an address, so they need ADMIN
+/// on the table. The others need LOAD.
+public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadStatement> {
+    private static final Logger LOG = LoggerFactory.getLogger(RoutineLoadExecutor.class);
+    /// The name becomes part of a consumer group's name and of metric labels.
+    private static final Pattern JOB_NAME = Pattern.compile("[\\w-]{1,128}");
+    private static final ResultTable<SkippedRecord> SKIPPED_RECORDS = new ResultTable<SkippedRecord>()
+            .addNumber("Partition", SkippedRecord::partition)
+            .addNumber("Offset", SkippedRecord::offset)
+            .addText("Column", SkippedRecord::column)
+            .addText("Value", SkippedRecord::value)
+            .addText("Cause", SkippedRecord::cause);
+
+    private final EventLog.Connector connector;
+
+    public RoutineLoadExecutor(EventLog.Connector connector) {
+        this.connector = connector;
+    }
+
+    @Override
+    public StatementResult executeStatement(RoutineLoadStatement statement, StatementContext context) {
+        return switch (statement) {
+            case RoutineLoadStatement.Create create -> createJob(create, context);
+            case RoutineLoadStatement.Alter alter -> alterJob(alter, context);
+            case RoutineLoadStatement.Pause(QualifiedName job) -> setState(job, State.PAUSED, context);
+            case RoutineLoadStatement.Resume(QualifiedName job) -> setState(job, State.RUNNING, context);
+            case RoutineLoadStatement.Stop(QualifiedName job) -> setState(job, State.STOPPED, context);
+            case RoutineLoadStatement.Show show -> showJobs(show, context);
+            case RoutineLoadStatement.ShowErrors(QualifiedName job, RowFilter filter) ->
+                SKIPPED_RECORDS.createResult(
+                        context.callCoordinator(new ListSkippedRecords(
+                                        readJob(job, context).getJob().getId()))
+                                .records(),
+                        filter);
+        };
+    }
+
+    private StatementResult createJob(RoutineLoadStatement.Create statement, StatementContext context) {
+        String tableDatabase = statement.table().databaseName();
+        String databaseName = context.resolveDatabaseName(
+                statement.job().databaseName() != null ? statement.job().databaseName() : tableDatabase);
+        if (!JOB_NAME.matcher(statement.job().name()).matches()
+                || (tableDatabase != null && !tableDatabase.equalsIgnoreCase(databaseName))) {
+            throw JobProperties.createError(
+                    "A routine load is in the database of its table, and its name has 1 to 128 letters, digits, _ or -");
+        }
+        context.getAccount()
+                .checkPrivilege(Privilege.ADMIN, databaseName, statement.table().name());
+        TableDescriptor table = context.readTable(
+                new QualifiedName(databaseName, statement.table().name()));
+        Map<String, String> sourceProperties =
+                new TreeMap<>(statement.settings().sourceProperties());
+        StartProperties start = StartProperties.extractFrom(sourceProperties);
+        RoutineLoadSpec spec = JobProperties.parseSpec(statement.settings().properties(), sourceProperties);
+        ValueCaster caster = EventEncoder.createMapping(spec, table.definition(), Instant.now())
+                .getInputPlan()
+                .getCaster();
+        OffsetRequest offsets = start.resolveOffsets(connect(spec, context), spec, caster, start.force(), context);
+        context.callCoordinator(new CreateRoutineLoad(
+                UUID.randomUUID(),
+                table.id(),
+                statement.job().name(),
+                context.getAccount().name(),
+                spec,
+                offsets));
+        LOG.info(
+                "user={} created routineLoad={}.{} with start={}",
+                context.getAccount().name(),
+                databaseName,
+                statement.job().name(),
+                start);
+        return StatementResult.DONE;
+    }
+
+    private StatementResult alterJob(RoutineLoadStatement.Alter statement, StatementContext context) {
+        VisibleJob current = readJob(statement.job(), context);
+        context.getAccount()
+                .checkPrivilege(
+                        Privilege.ADMIN, current.databaseName(), current.table().getName());
+        Map<String, String> sourceChanges = new TreeMap<>(statement.settings().sourceProperties());
+        StartProperties start = StartProperties.extractFrom(sourceChanges);
+        if (!start.offsetsByPartition().isEmpty()) {
+            // As in Doris, the list selects the partitions to reset, not those to consume.
+            sourceChanges.remove(JobProperties.PARTITIONS);
+        }
+        RoutineLoadSpec previous = current.getJob().spec();
+        RoutineLoadSpec spec = JobProperties.parseSpec(
+                mergeProperties(previous.properties(), statement.settings().properties()),
+                mergeProperties(previous.sourceProperties(), sourceChanges));
+        ValueCaster caster = EventEncoder.createMapping(spec, current.table().definition(), Instant.now())
+                .getInputPlan()
+                .getCaster();
+        OffsetRequest offsets = start.isStated() || !sourceChanges.isEmpty()
+                ? start.resolveOffsets(connect(spec, context), spec, caster, /* defaultReplacesStored= */ true, context)
+                : null;
+        context.callCoordinator(
+                new AlterRoutineLoad(UUID.randomUUID(), current.getJob().epoch(), spec, offsets));
+        LOG.info(
+                "user={} altered routineLoad={}.{} with start={}",
+                context.getAccount().name(),
+                current.databaseName(),
+                current.getJob().name(),
+                start);
+        return StatementResult.DONE;
+    }
+
+    private static StatementResult setState(QualifiedName name, State state, StatementContext context) {
+        context.callCoordinator(new SetRoutineLoadState(
+                UUID.randomUUID(),
+                readJob(name, context).getJob().getId(),
+                state,
+                context.getAccount().name()));
+        return StatementResult.DONE;
+    }
+
+    private StatementResult showJobs(RoutineLoadStatement.Show show, StatementContext context) {
+        List<VisibleJob> jobs = show.jobName() != null && !show.includesStopped()
+                ? List.of(readJob(new QualifiedName(show.databaseName(), show.jobName()), context))
+                : readJobs(show.databaseName(), show.jobName(), context).stream()
+                        .filter(job -> show.includesStopped() || job.getJob().isActive())
+                        .toList();
+        return JobListing.createResult(jobs, spec -> connect(spec, context), show.filter(), context);
+    }
+
+    /// Returns the newest job with a name. Only that one can be active.
+    private static VisibleJob readJob(QualifiedName name, StatementContext context) {
+        List<VisibleJob> jobs = readJobs(name.databaseName(), name.name(), context);
+        if (jobs.isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.JOB_NOT_FOUND,
+                    "Unknown routine load '%s', or no LOAD privilege on its table".formatted(name.name()));
+        }
+        return jobs.getLast();
+    }
+
+    private static List<VisibleJob> readJobs(
+            @Nullable String databaseName, @Nullable String jobName, StatementContext context) {
+        DatabaseDescriptor database = context.readDatabase(databaseName);
+        List<JobStatus> statuses =
+                context.callCoordinator(new ListRoutineLoads(database.id())).jobs();
+        Catalog catalog = context.readCatalog();
+        return statuses.stream()
+                .filter(status -> jobName == null || status.job().name().equalsIgnoreCase(jobName))
+                .flatMap(status -> catalog
+                        .findTable(status.job().tableId())
+                        .map(table -> new VisibleJob(database.name(), table, status))
+                        .stream())
+                .filter(job -> context.getAccount()
+                        .hasPrivilege(
+                                Privilege.LOAD, database.name(), job.table().getName()))
+                .toList();
+    }
+
+    private EventLog connect(RoutineLoadSpec spec, StatementContext context) {
+        EventLog log = connector.connect(spec);
+        context.addCleanupAction(log::close);
+        return log;
+    }
+
+    private static Map<String, String> mergeProperties(Map<String, String> previous, Map<String, String> changes) {
+        Map<String, String> merged = new TreeMap<>(previous);
+        merged.putAll(changes);
+        return merged;
+    }
+}

@@ -1,0 +1,104 @@
+package io.cinder.tests.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.cinder.cli.cluster.PortRange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.metadata.storage.Formatter;
+
+/// A real KRaft broker in this JVM, on loopback, with a plain and a SASL listener.
+final class KafkaBroker implements Closeable {
+    static final String SASL_USER = "loader";
+    static final String SASL_PASSWORD = "pass\"word;1";
+
+    private final Path directory = Files.createTempDirectory("cinder-kafka-");
+    private final PortRange ports = PortRange.reserveAddresses(3);
+    private KafkaRaftServer server;
+
+    KafkaBroker() throws Exception {
+        new Formatter()
+                .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8))
+                .setNodeId(1)
+                .setClusterId(Uuid.randomUuid().toString())
+                .setControllerListenerName("CONTROLLER")
+                .addDirectory(directory.toString())
+                .setMetadataLogDirectory(directory.toString())
+                .run();
+        start();
+    }
+
+    String getAddress() {
+        return formatAddress(0);
+    }
+
+    String getSaslAddress() {
+        return formatAddress(1);
+    }
+
+    Path getFirstSegmentFile(String topic, int partition) {
+        return directory.resolve(topic + "-" + partition).resolve("0".repeat(20) + ".log");
+    }
+
+    void start() {
+        Map<String, String> settings = new HashMap<>();
+        settings.put("process.roles", "broker,controller");
+        settings.put("node.id", "1");
+        settings.put(
+                "listeners",
+                "PLAINTEXT://%s,SASL_PLAINTEXT://%s,CONTROLLER://%s"
+                        .formatted(getAddress(), getSaslAddress(), formatAddress(2)));
+        settings.put(
+                "listener.security.protocol.map",
+                "PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
+        settings.put("controller.listener.names", "CONTROLLER");
+        settings.put("controller.quorum.voters", "1@" + formatAddress(2));
+        settings.put("sasl.enabled.mechanisms", "PLAIN");
+        settings.put(
+                "listener.name.sasl_plaintext.plain.sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required user_%s='%s';"
+                        .formatted(SASL_USER, SASL_PASSWORD));
+        settings.put("log.dirs", directory.toString());
+        settings.put("log.cleaner.backoff.ms", "100");
+        settings.put("log.cleaner.dedupe.buffer.size", Integer.toString(2 << 20));
+        for (String name : List.of(
+                "offsets.topic.replication.factor",
+                "offsets.topic.num.partitions",
+                "transaction.state.log.replication.factor",
+                "transaction.state.log.min.isr",
+                "transaction.state.log.num.partitions")) {
+            settings.put(name, "1");
+        }
+        server = new KafkaRaftServer(new KafkaConfig(settings), Time.SYSTEM);
+        server.startup();
+    }
+
+    void stop() {
+        server.shutdown();
+        server.awaitShutdown();
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop();
+        ports.close();
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private String formatAddress(int index) {
+        return "127.0.0.1:" + ports.getAddresses().get(index).port();
+    }
+}

@@ -1,0 +1,328 @@
+package io.cinder.tests.kafka;
+
+import static io.cinder.tests.kafka.TopicFixture.FROM_BEGINNING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.Waits;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ExtendWith(SharedCluster.class)
+class RoutineLoadTest {
+    private static final String ONLY_ID = "COLUMNS (id)";
+
+    private static TestCluster cluster;
+    private static KafkaBroker broker;
+
+    @BeforeAll
+    static void startBroker(TestCluster sharedCluster) throws Exception {
+        cluster = sharedCluster;
+        broker = new KafkaBroker();
+    }
+
+    @AfterAll
+    static void stopBroker() throws IOException {
+        broker.close();
+    }
+
+    @Test
+    void mapsFiltersAndStartsAtATime() throws Exception {
+        try (var topic = createTopic(2);
+                KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {
+            for (int second = 0; second < 4; second++) {
+                long timestampMillis = Instant.parse("2020-01-08T10:00:00Z")
+                        .plusSeconds(second)
+                        .toEpochMilli();
+                producer.send(new ProducerRecord<>(topic.name, 1, timestampMillis, null, second + "|x"))
+                        .get();
+            }
+            topic.createJob(
+                    "COLUMNS TERMINATED BY '|', COLUMNS (code, note, id = code * 10, part = __kafka_partition, pos = __kafka_offset, sent_at = __kafka_timestamp), WHERE id <> 20",
+                    "'property.kafka_default_offsets' = '2020-01-08 10:00:01'");
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(10, 30);
+            assertThat(topic.queryRows("SELECT part, pos, sent_at FROM events ORDER BY id"))
+                    .containsExactly("1|1|2020-01-08 10:00:01", "1|3|2020-01-08 10:00:03");
+            assertThat(topic.showJob()).containsEntry("Progress", "{\"0\":\"-1\",\"1\":\"3\"}");
+            assertThat(topic.showJob().get("Statistic")).contains("\"totalRows\":3", "\"unselectedRows\":1");
+        }
+    }
+
+    @Test
+    void continuesFromStoredOffsetsAndRefusesToSkipOrRepeat() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(0, List.of(1, 2));
+            assertThatThrownBy(() -> topic.createJob(ONLY_ID, "'kafka_partitions' = '0'"))
+                    .hasMessageContaining("no stored offset");
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            assertThatThrownBy(() -> topic.executeStatement(
+                            "CREATE ROUTINE LOAD other ON events FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%s')"
+                                    .formatted(broker.getAddress(), topic.name)))
+                    .hasMessageContaining("'job' already loads");
+
+            topic.executeStatement("STOP ROUTINE LOAD FOR job");
+            topic.sendValues(0, List.of(3));
+            assertThatThrownBy(() -> topic.createJob(ONLY_ID, "'kafka_partitions' = '0', 'kafka_offsets' = '0'"))
+                    .hasMessageContaining("repeat offsets 0-1");
+            assertThatThrownBy(
+                            () -> topic.createJob(ONLY_ID, "'kafka_partitions' = '0', 'kafka_offsets' = 'OFFSET_END'"))
+                    .hasMessageContaining("skip offsets 2-2");
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
+        }
+    }
+
+    @Test
+    void readsAddedPartitionsWholeAndReportsLagWhilePaused() throws Exception {
+        try (var topic = createTopic(2)) {
+            topic.sendValues(0, List.of(1));
+            topic.createJob(
+                    ONLY_ID, "'property.kafka_default_offsets' = 'OFFSET_END', 'property.group.id' = 'monitors'");
+            topic.admin
+                    .createPartitions(Map.of(topic.name, NewPartitions.increaseTo(4)))
+                    .all()
+                    .get();
+            topic.sendValues(3, List.of(2, 3));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(2, 3);
+
+            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
+            topic.sendValues(3, List.of(4, 5, 6));
+            assertThat(topic.showJob()).containsEntry("Lag", "{\"0\":0,\"1\":0,\"2\":0,\"3\":3}");
+            String expectedSample = "cinder_routine_load_lag{database=\"%s\",partition=\"3\",routine_load=\"job\"} 3.0"
+                    .formatted(topic.name);
+            Waits.waitUntil(
+                    "a node exports the lag",
+                    TestCluster.TIMEOUT,
+                    () -> IntStream.range(0, cluster.getNodes().size())
+                            .anyMatch(index -> cluster.sendRequest(index, RawRequest.ofGet("/metrics"))
+                                    .body()
+                                    .contains(expectedSample)));
+            Waits.waitUntil(
+                    "the consumer group has the offsets",
+                    TestCluster.TIMEOUT,
+                    () -> new OffsetAndMetadata(2)
+                            .equals(topic.admin
+                                    .listConsumerGroupOffsets("monitors")
+                                    .partitionsToOffsetAndMetadata()
+                                    .toCompletionStage()
+                                    .toCompletableFuture()
+                                    .join()
+                                    .get(new TopicPartition(topic.name, 3))));
+        }
+    }
+
+    @Test
+    void passesTransactionMarkersAndAbortedRecords() throws Exception {
+        try (var topic = createTopic(1);
+                KafkaProducer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            producer.initTransactions();
+            sendTransaction(producer, topic.name, producer::commitTransaction, 1, 2, 3, 4);
+            sendTransaction(producer, topic.name, producer::abortTransaction, 5, 6);
+            sendTransaction(producer, topic.name, producer::commitTransaction, 7);
+            Waits.waitUntil(
+                    "the last marker is consumed",
+                    TestCluster.TIMEOUT,
+                    () -> topic.showJob().get("NextOffsets").equals("{\"0\":10}"));
+            sendTransaction(producer, topic.name, producer::abortTransaction, 8);
+            Waits.waitUntil(
+                    "a batch without rows commits",
+                    TestCluster.TIMEOUT,
+                    () -> topic.showJob().get("NextOffsets").equals("{\"0\":12}"));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3, 4, 7);
+        }
+    }
+
+    @Test
+    void passesTheOffsetGapsOfACompactedTopic() throws Exception {
+        try (var topic = new TopicFixture(
+                        cluster,
+                        broker,
+                        1,
+                        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+                KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {
+            for (int offset = 0; offset < 13; offset++) {
+                String key = offset <= 3 ? "first" : offset <= 11 ? "second" : "third";
+                producer.send(new ProducerRecord<>(topic.name, key, Integer.toString(offset)))
+                        .get();
+            }
+            waitUntilCompacted(new TopicPartition(topic.name, 0), 3);
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(3, 11, 12);
+            String statistics = topic.showJob().get("Statistic");
+            Waits.sleepFor(Duration.ofMillis(600));
+            assertThat(topic.showJob().get("Statistic"))
+                    .as("no empty batches follow")
+                    .isEqualTo(statistics);
+        }
+    }
+
+    @Test
+    void pausesAtAMalformedRecordUntilSkippingIsAllowed() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(
+                    0,
+                    IntStream.range(0, 10)
+                            .mapToObj(id -> id == 5 ? "{\"sku\":" : "{\"id\":" + id + "}")
+                            .toList());
+            topic.createJob("PROPERTIES ('format' = 'json')", FROM_BEGINNING);
+            assertThat(topic.waitUntilPaused()).contains("partition 0, offset 5");
+            assertThat(topic.queryRows("SELECT COUNT(*) FROM events")).containsExactly("5");
+
+            topic.executeStatement("ALTER ROUTINE LOAD FOR job PROPERTIES ('max_error_number' = '1')");
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(0, 1, 2, 3, 4, 6, 7, 8, 9);
+            assertThat(topic.queryRows("SHOW ROUTINE LOAD ERRORS FOR job"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("0|5|null|{\"sku\":|malformed JSON");
+            assertThat(topic.showJob().get("Statistic")).contains("\"totalRows\":10,\"loadedRows\":9,\"errorRows\":1");
+
+            topic.sendValues(0, List.of("{\"id\":\"x\"}"));
+            assertThat(topic.waitUntilPaused()).contains("offset 10", "column id");
+        }
+    }
+
+    @Test
+    void pausesWhenRetentionDeletedUnloadedRecords() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(0, listIds(0, 201));
+            topic.admin
+                    .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(200)))
+                    .all()
+                    .get();
+            topic.createJob(ONLY_ID, "'kafka_partitions' = '0', 'kafka_offsets' = '80'");
+            assertThat(topic.waitUntilPaused()).contains("partition 0", "80-199");
+
+            String reset = "ALTER ROUTINE LOAD FOR job FROM KAFKA ('kafka_partitions' = '0', 'kafka_offsets' = '200'";
+            assertThatThrownBy(() -> topic.executeStatement(reset + ")")).hasMessageContaining("skip offsets 80-199");
+            topic.executeStatement(reset + ", 'force' = 'true')");
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(200);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 70})
+    void pausesWhenTheTopicIsRecreated(int newRecordCount) throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(0, listIds(0, 50));
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).hasSize(50);
+
+            topic.admin.deleteTopics(List.of(topic.name)).all().get();
+            topic.admin
+                    .createTopics(List.of(new NewTopic(topic.name, 1, (short) 1)))
+                    .all()
+                    .get();
+            topic.sendValues(0, listIds(50, 50 + newRecordCount));
+            assertThat(topic.waitUntilPaused()).contains("recreated");
+            assertThat(topic.queryRows("SELECT COUNT(*) FROM events")).containsExactly("50");
+
+            topic.executeStatement("ALTER ROUTINE LOAD FOR job FROM KAFKA (" + FROM_BEGINNING + ", 'force' = 'true')");
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            assertThat(topic.readIdsWhenCaughtUp()).isEqualTo(listIds(0, 50 + newRecordCount));
+        }
+    }
+
+    @Test
+    void resumesAfterABrokerRestartUnlessTheLogWasTruncated() throws Exception {
+        try (var intact = createTopic(1);
+                var truncated = createTopic(1)) {
+            for (TopicFixture topic : List.of(intact, truncated)) {
+                topic.sendValues(0, List.of(1, 2));
+                topic.createJob(ONLY_ID, FROM_BEGINNING);
+            }
+            assertThat(truncated.readIdsWhenCaughtUp()).hasSize(2);
+
+            broker.stop();
+            Files.write(broker.getFirstSegmentFile(truncated.name, 0), new byte[0]);
+            broker.start();
+
+            intact.sendValues(0, List.of(3));
+            assertThat(intact.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
+            assertThat(truncated.waitUntilPaused()).contains("partition 0 was truncated to offset 0");
+        }
+    }
+
+    @Test
+    void authenticatesWithSaslAndHidesThePassword() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(0, List.of(1));
+            String create =
+                    "CREATE ROUTINE LOAD job ON events COLUMNS (id) FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%s', %s, 'property.security.protocol' = 'SASL_PLAINTEXT', 'property.sasl.mechanism' = 'PLAIN', 'property.sasl.username' = '%s', "
+                            .formatted(broker.getSaslAddress(), topic.name, FROM_BEGINNING, KafkaBroker.SASL_USER);
+            assertThatThrownBy(() -> topic.executeStatement(create + "'property.sasl.jaas.config' = 'x')"))
+                    .hasMessageContaining("does not support 'property.sasl.jaas.config'");
+            assertThatThrownBy(() -> topic.executeStatement(create + "'property.sasl.password' = 'wrong')"))
+                    .hasMessageContaining("Authentication failed");
+
+            topic.executeStatement(create + "'property.sasl.password' = '" + KafkaBroker.SASL_PASSWORD + "')");
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1);
+            assertThat(topic.showJob().toString())
+                    .contains("\"property.sasl.password\":\"******\"")
+                    .doesNotContain("word;1");
+        }
+    }
+
+    private static TopicFixture createTopic(int partitionCount) throws Exception {
+        return new TopicFixture(cluster, broker, partitionCount, Map.of("retention.ms", "-1"));
+    }
+
+    private static List<Integer> listIds(int first, int end) {
+        return IntStream.range(first, end).boxed().toList();
+    }
+
+    private static void sendTransaction(
+            KafkaProducer<String, String> producer, String topic, Runnable ending, int... ids) throws Exception {
+        producer.beginTransaction();
+        for (int id : ids) {
+            producer.send(new ProducerRecord<>(topic, Integer.toString(id))).get();
+        }
+        ending.run();
+    }
+
+    private static void waitUntilCompacted(TopicPartition partition, int expectedRecordCount) {
+        try (var consumer = new KafkaConsumer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.getAddress(), "fetch.max.wait.ms", 20),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+            Waits.waitUntil("the topic is compacted", TestCluster.TIMEOUT, () -> {
+                consumer.seekToBeginning(List.of(partition));
+                int recordCount = 0;
+                while (consumer.position(partition) < endOffset) {
+                    recordCount += consumer.poll(Duration.ofMillis(100)).count();
+                }
+                return recordCount == expectedRecordCount;
+            });
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.cinder.tests.push;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class TransformTest {
+    @Test
+    void appliesExpressionsAndCountsEveryRow(TestCluster cluster) {
+        String database = cluster.createDatabase(
+                "CREATE TABLE sales (id INT NOT NULL, amount DECIMAL(4,2)) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2");
+        RawRequest push = RawRequest.ofPush(database, "sales", "first", UTF_8.encode("1,1999\n2,0\n3,123456\n"))
+                .withHeader("columns", "id, cents, amount = cents / 100");
+
+        assertThat(cluster.sendRequest(0, push).parseJson().path("Message").asText())
+                .contains("line 3, column amount", "out of range");
+        assertThat(cluster.sendRequest(0, push.withHeader("where", "total > 0")).status())
+                .isEqualTo(400);
+
+        JsonNode response = cluster.sendRequest(
+                        0, push.withHeader("where", "amount > 0").withHeader("max_filter_ratio", "0.5"))
+                .parseJson();
+        assertThat(Stream.of("NumberTotalRows", "NumberLoadedRows", "NumberFilteredRows", "NumberUnselectedRows")
+                        .map(name -> response.path(name).asInt()))
+                .containsExactly(3, 1, 1, 1);
+        assertThat(cluster.queryRows(database, "SELECT * FROM sales")).containsExactly("1|19.99");
+        assertThat(cluster.sendRequest(0, push.withHeader("where", "amount > 1"))
+                        .status())
+                .isEqualTo(409);
+    }
+}
