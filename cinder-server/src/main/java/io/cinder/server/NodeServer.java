@@ -16,6 +16,8 @@ import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.server.config.NodeOptions;
+import io.cinder.server.console.ConsoleRoutes;
+import io.cinder.server.console.PushStatistics;
 import io.cinder.server.fileload.FileLoadExecutor;
 import io.cinder.server.history.LoadHistory;
 import io.cinder.server.history.RejectedRowLog;
@@ -159,6 +161,9 @@ public final class NodeServer {
         RejectedRowLog rejectedRows = process.createOnEventLoop(() -> new RejectedRowLog(node));
         rejectedRows.registerRoutes(router);
         new PushRoutes(pushes, rejectedRows).registerRoutes(router);
+        ConsoleRoutes.registerRoutes(router);
+        process.createOnEventLoop(() -> new PushStatistics(node, process.registry))
+                .registerRoutes(router);
         new SqlRoutes(statements).registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);
     }

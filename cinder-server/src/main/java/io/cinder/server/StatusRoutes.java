@@ -1,7 +1,5 @@
 package io.cinder.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.CoordinatorClient;
@@ -59,8 +57,6 @@ final class StatusRoutes {
     }
 
     void registerRoutes(Router router) {
-        // Doris connectors probe this path before they load.
-        router.addPublicRoute("/", exchange -> exchange.sendBytes(200, "text/plain", "Cinder\n".getBytes(UTF_8)));
         router.addPublicRoute("/health", this::sendHealth);
         router.addRoute(HttpMethod.GET, "/metrics", this::sendMetrics);
         router.addRoute(HttpMethod.GET, "/api/cluster", this::sendClusterStatus);

@@ -1,6 +1,7 @@
 package io.cinder.load.push;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -28,6 +29,8 @@ final class PushMetrics {
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
+        // Prometheus sees an increase only in a series that already exists, and the first conflict must alert.
+        pushes.initLabelValues(ErrorCode.LABEL_CONFLICT.name());
         loadedRows = registerCounter(registry, "cinder_push_loaded_rows_total", "Rows of committed pushes");
         rejectedRows = registerCounter(registry, "cinder_push_rejected_rows_total", "Invalid rows of all pushes");
         loadedBytes =

@@ -3,6 +3,7 @@ package io.cinder.server.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
@@ -13,9 +14,11 @@ import io.cinder.sql.statement.UnsupportedStatements;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,13 @@ import org.slf4j.LoggerFactory;
 public final class StatementService {
     private static final Logger LOG = LoggerFactory.getLogger(StatementService.class);
 
+    /// A statement of the maximum size holds about 100 MB of text and tokens, so only a few large ones run at once.
+    private static final int LARGE_STATEMENT_LENGTH = 256 << 10;
+
+    private static final long HEAP_BYTES_PER_LARGE_STATEMENT = 1L << 30;
+
+    private final Semaphore largeStatementPermits =
+            new Semaphore((int) Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_LARGE_STATEMENT));
     private final NodeContext node;
     private final Authenticator authenticator;
     private final SessionRegistry sessions = new SessionRegistry();
@@ -72,6 +82,9 @@ public final class StatementService {
         var context = new StatementContext(node, session, sql);
         session.setRunningStatement(context);
         try {
+            if (sql.length() >= LARGE_STATEMENT_LENGTH) {
+                admitLargeStatement(context);
+            }
             context.refreshAccount(authenticator);
             StatementResult result = dispatchStatement(new TokenCursor(sql), context);
             if (result instanceof StatementResult.Done done && done.affectedRowCount() > 0) {
@@ -90,6 +103,13 @@ public final class StatementService {
             session.setRunningStatement(null);
             context.runCleanupActions();
         }
+    }
+
+    private void admitLargeStatement(StatementContext context) {
+        while (!Uninterruptibles.tryAcquireUninterruptibly(largeStatementPermits, Duration.ofMillis(100))) {
+            context.checkNotCancelled();
+        }
+        context.addCleanupAction(largeStatementPermits::release);
     }
 
     private StatementResult dispatchStatement(TokenCursor tokens, StatementContext context) {

@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
 public final class Tokenizer {
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?+");
 
+    /// A token takes about 80 bytes, so a statement of one-character tokens could otherwise exhaust the heap.
+    private static final int MAX_TOKEN_COUNT = 500_000;
+
     private final String sql;
     private final Matcher numberMatcher;
     private int offset;
@@ -26,6 +29,12 @@ public final class Tokenizer {
         var tokenizer = new Tokenizer(sql);
         List<Token> tokens = new ArrayList<>();
         while (tokenizer.skipToToken()) {
+            if (tokens.size() == MAX_TOKEN_COUNT) {
+                throw new CinderException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "The statement has more than %d tokens: split it, or push its rows over HTTP"
+                                .formatted(MAX_TOKEN_COUNT));
+            }
             tokens.add(tokenizer.readToken());
         }
         while (!tokens.isEmpty() && tokens.getLast().matches(";")) {

@@ -37,6 +37,11 @@ class TokenizerTest {
     }
 
     @Test
+    void refusesStatementWithTooManyTokens() {
+        assertThatThrownBy(() -> listTexts("1,".repeat(8 << 20))).hasMessageContaining("more than 500000 tokens");
+    }
+
+    @Test
     void refusesSecondStatement() {
         assertThatThrownBy(() -> new TokenCursor("SELECT 1; DROP TABLE t")).hasMessageContaining("one statement");
     }

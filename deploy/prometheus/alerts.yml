@@ -1,0 +1,103 @@
+# Example alert rules. They assume one cluster, scraped as job "cinder". See docs/monitoring.md.
+groups:
+  - name: cinder
+    rules:
+      - alert: CinderProcessDown
+        expr: up{job="cinder"} == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          runbook: docs/runbook.md#a-node-is-down-or-paused
+
+      - alert: CinderNoLeader
+        expr: absent(cinder_raft_leader == 1)
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No coordinator leads, so loads and queries fail."
+          runbook: docs/runbook.md#there-is-no-coordinator-leader
+
+      - alert: CinderFrequentElections
+        expr: max(delta(cinder_raft_term[15m])) > 5
+        labels:
+          severity: warning
+        annotations:
+          summary: "There were {{ $value | humanize }} elections in 15 minutes."
+          runbook: docs/runbook.md#a-coordinator-fails
+
+      - alert: CinderLabelConflict
+        expr: sum(increase(cinder_pushes_total{outcome="LABEL_CONFLICT"}[15m])) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "A client reused a label for another batch, which was not loaded."
+          runbook: docs/runbook.md#a-label-conflicts
+
+      - alert: CinderRejectedRows
+        expr: sum(increase(cinder_push_rejected_rows_total[15m])) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "Pushes contain invalid rows."
+          runbook: docs/runbook.md#rows-are-rejected
+
+      - alert: CinderPushesFailing
+        expr: >-
+          sum(rate(cinder_pushes_total{outcome!~"LOADED|DUPLICATE|PREPARED"}[5m]))
+          / sum(rate(cinder_pushes_total[5m])) > 0.05
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of pushes fail."
+          runbook: docs/runbook.md#pushes-are-slow-or-refused
+
+      - alert: CinderPushesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(cinder_push_duration_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The p99 time from push to visibility is {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#pushes-are-slow-or-refused
+
+      - alert: CinderReplicasLagging
+        expr: max(cinder_coordinator_lagging_replicas) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} replicas lack committed versions or are on silent nodes."
+          runbook: docs/runbook.md#replicas-lag
+
+      - alert: CinderCompactionDebt
+        expr: cinder_storage_max_segment_count > 100
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A replica on {{ $labels.instance }} has {{ $value }} segments."
+          runbook: docs/runbook.md#compaction-falls-behind
+
+      - alert: CinderDiskAlmostFull
+        expr: cinder_storage_usable_bytes / (cinder_storage_usable_bytes + cinder_storage_file_bytes) < 0.15
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
+          runbook: docs/runbook.md#a-disk-is-full
+
+      - alert: CinderDiskFailing
+        expr: >-
+          increase(cinder_storage_disk_failures_total[15m]) > 0
+          or increase(cinder_storage_corrupt_rowsets_total[15m]) > 0
+          or increase(cinder_raft_disk_failures_total[15m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} had an I/O error or a checksum failure."
+          runbook: docs/runbook.md#a-disk-fails-or-is-replaced
