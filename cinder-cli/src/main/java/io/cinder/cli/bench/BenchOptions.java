@@ -24,6 +24,13 @@ final class BenchOptions {
     Scenario scenario = Scenario.STEADY;
 
     @Option(
+            names = "--kafka",
+            paramLabel = "HOST:PORT",
+            description = "Brokers for the temporary topic of kafka and day.")
+    @Nullable
+    String kafkaBrokers;
+
+    @Option(
             names = "--format",
             paramLabel = "FORMAT",
             description = "Format of the batches: csv or json. Default: ${DEFAULT-VALUE}.")

@@ -24,7 +24,11 @@ record DayScenario(BenchContext context) {
 
     void run() {
         new ColdTable(context.database(), context.options().coldReplicaCount).createAndFill();
-        var verifier = new Verifier(context.requireLocalCluster(), context.options().seed, context.progressOutput());
+        var verifier = new Verifier(
+                context.requireLocalCluster(),
+                context.options().seed,
+                context.options().kafkaBrokers,
+                context.progressOutput());
         Path historyPath = context.requireLocalCluster().getDirectory().resolve("history.jsonl");
         Traffic traffic = context.startTraffic();
         long originNanos;

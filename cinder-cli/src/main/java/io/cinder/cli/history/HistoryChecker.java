@@ -4,6 +4,7 @@ import io.cinder.cli.history.HistoryEvent.Answer;
 import io.cinder.cli.history.HistoryEvent.FailedRead;
 import io.cinder.cli.history.HistoryEvent.Fault;
 import io.cinder.cli.history.HistoryEvent.LabelRead;
+import io.cinder.cli.history.HistoryEvent.PartitionRead;
 import io.cinder.cli.history.HistoryEvent.Read;
 import io.cinder.cli.history.HistoryEvent.Stall;
 import io.cinder.cli.history.HistoryEvent.Write;
@@ -40,7 +41,7 @@ public final class HistoryChecker {
                 read.batches().forEach((batchId, digest) -> getBatch(batchId).addObservation(read, digest));
             case LabelRead read
             when read.showsCommit() -> getBatch(read.batchId()).addEvidence(read);
-            case LabelRead _, FailedRead _, Fault _, Stall _ -> {}
+            case LabelRead _, PartitionRead _, FailedRead _, Fault _, Stall _ -> {}
         }
     }
 
@@ -49,6 +50,8 @@ public final class HistoryChecker {
             case Write write -> getBatch(write.batchId()).checkAnswer(write);
             case Read read -> batches.tailMap(read.minBatchId()).values().forEach(batch -> batch.checkRead(read));
             case LabelRead read -> getBatch(read.batchId()).checkLabelRead(read);
+            case PartitionRead read ->
+                findings.recordCheck(Promise.OFFSETS, read.showsPrefixAtStoredOffset(), read::toString);
             case Fault fault when fault.progressExpected() -> checkProgress(fault);
             case Stall stall -> findings.recordCheck(Promise.NO_STALL, false, stall::description);
             case Fault _, FailedRead _ -> {}

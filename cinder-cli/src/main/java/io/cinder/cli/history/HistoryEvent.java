@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(HistoryEvent.Write.class),
     @JsonSubTypes.Type(HistoryEvent.Read.class),
     @JsonSubTypes.Type(HistoryEvent.LabelRead.class),
+    @JsonSubTypes.Type(HistoryEvent.PartitionRead.class),
     @JsonSubTypes.Type(HistoryEvent.FailedRead.class),
     @JsonSubTypes.Type(HistoryEvent.Fault.class),
     @JsonSubTypes.Type(HistoryEvent.Stall.class)
@@ -81,6 +82,24 @@ public sealed interface HistoryEvent {
     record LabelRead(Interval interval, String node, long batchId, String state) implements HistoryEvent {
         boolean showsCommit() {
             return state.equals("VISIBLE");
+        }
+    }
+
+    /// What a query saw of one Kafka partition, whose records are numbered from 0.
+    ///
+    /// @param endId one more than the highest number
+    /// @param offsetBefore with `offsetAfter`, the stored offset before and after the query
+    record PartitionRead(
+            Interval interval,
+            int partition,
+            long rowCount,
+            long distinctCount,
+            long endId,
+            long offsetBefore,
+            long offsetAfter)
+            implements HistoryEvent {
+        boolean showsPrefixAtStoredOffset() {
+            return rowCount == distinctCount && rowCount == endId && offsetBefore <= endId && endId <= offsetAfter;
         }
     }
 

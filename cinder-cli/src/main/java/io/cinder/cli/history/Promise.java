@@ -7,6 +7,7 @@ public enum Promise {
     DURABLE("Every acknowledged or visible load survives all faults"),
     VISIBLE("A query sees every load acknowledged or seen before it"),
     NO_GAP("A replica gives the exact answer for a snapshot, or none"),
+    OFFSETS("A query sees each Kafka partition up to its stored offset"),
     NO_STALL("One faulty replica blocks nothing, and the cluster recovers"),
     EXACT("Valid rows are stored exactly; invalid input loads nothing");
 

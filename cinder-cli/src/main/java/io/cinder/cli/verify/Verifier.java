@@ -11,11 +11,16 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /// Runs the workloads and the faults on a new cluster, and records their history.
-public record Verifier(LocalCluster cluster, long seed, PrintWriter progressOutput) {
+///
+/// @param kafkaBrokers null to run no routine load
+public record Verifier(
+        LocalCluster cluster, long seed, @Nullable String kafkaBrokers, PrintWriter progressOutput) {
     /// Returns the `System.nanoTime` from which the times in the history count.
     public long recordHistory(Path path, List<FaultKind> faultKinds, Duration duration) {
         try (var history = new HistoryFile(path);
@@ -35,7 +40,11 @@ public record Verifier(LocalCluster cluster, long seed, PrintWriter progressOutp
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         try {
-            runUnderFaults(context, List.of(new PushWorkload(context), readers), faultKinds, duration);
+            List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
+            if (kafkaBrokers != null) {
+                workloads.add(new KafkaWorkload(context, kafkaBrokers));
+            }
+            runUnderFaults(context, workloads, faultKinds, duration);
             readers.readFinalState();
         } catch (CinderException | UncheckedIOException failure) {
             context.recordEvent(

@@ -64,6 +64,13 @@ public final class VerifyCommand extends BaseCommand {
     @Nullable
     Path existingHistoryPath;
 
+    @Option(
+            names = "--kafka",
+            paramLabel = "HOST:PORT",
+            description = "Also run a routine load from a temporary topic on these brokers.")
+    @Nullable
+    String kafkaBrokers;
+
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
@@ -85,7 +92,7 @@ public final class VerifyCommand extends BaseCommand {
     }
 
     private boolean verifyCluster(LocalCluster cluster, Path path) {
-        new Verifier(cluster, seed, getOutput()).recordHistory(path, faultKinds, duration);
+        new Verifier(cluster, seed, kafkaBrokers, getOutput()).recordHistory(path, faultKinds, duration);
         cluster.killAll();
         return checkHistory(path);
     }

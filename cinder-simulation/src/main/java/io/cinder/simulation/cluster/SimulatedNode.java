@@ -21,9 +21,11 @@ import io.cinder.storage.NodeRegistration;
 import io.cinder.storage.StorageService;
 import io.cinder.testkit.SimulatedProcess;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class SimulatedNode extends SimulatedServer {
     private final ClusterSettings settings;
     private final List<Address> coordinatorAddresses;
     private final String rack;
+    private final List<Consumer<Loader>> extraServices = new ArrayList<>();
     private @Nullable Services services;
 
     SimulatedNode(SimulatedProcess process, ClusterSettings settings, List<Address> coordinatorAddresses, String rack) {
@@ -61,6 +64,11 @@ public final class SimulatedNode extends SimulatedServer {
                         Futures.callOnEventLoop(ready.context().environment().scheduler(), () -> request.apply(ready)))
                 .orElseGet(() -> CompletableFuture.failedFuture(
                         new CinderException(ErrorCode.UNREACHABLE, this + " is not ready")));
+    }
+
+    /// Runs `starter` on the event loop each time the process has registered.
+    public void addService(Consumer<Loader> starter) {
+        extraServices.add(starter);
     }
 
     NodeId getId() {
@@ -94,7 +102,9 @@ public final class SimulatedNode extends SimulatedServer {
     private CompletableFuture<Services> startRegisteredNode(NodeContext context) {
         var registry = new PrometheusRegistry();
         var storage = new StorageService(context, settings.storage(), registry);
-        var pushes = new PushService(new Loader(context, settings.load(), registry), registry);
+        var loader = new Loader(context, settings.load(), registry);
+        var pushes = new PushService(loader, registry);
+        extraServices.forEach(starter -> starter.accept(loader));
         var memoryPool = new QueryMemoryPool(QUERY_MEMORY_BYTES, QUERY_MEMORY_BYTES);
         new ScanService(context.environment(), storage.getReplicaReader(), settings.scan(), memoryPool, registry)
                 .registerHandlers(context.rpc());

@@ -2,9 +2,12 @@ package io.cinder.tests.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Joiner;
 import io.cinder.cli.support.Waits;
+import io.cinder.client.CinderClient;
 import io.cinder.client.SqlResult;
 import io.cinder.tests.harness.TestCluster;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +26,15 @@ final class TopicFixture implements AutoCloseable {
     final Admin admin;
     private final TestCluster cluster;
     private final KafkaBroker broker;
+    /// Fails over from a paused node sooner than the default client.
+    private final CinderClient queryClient;
 
     TopicFixture(TestCluster cluster, KafkaBroker broker, int partitionCount, Map<String, String> topicSettings)
             throws Exception {
         this.cluster = cluster;
         this.broker = broker;
+        queryClient = new CinderClient(
+                cluster.getLocalCluster().getClientConfig().withTimeouts(Duration.ofSeconds(5), TestCluster.TIMEOUT));
         name = cluster.createDatabase(
                 "CREATE TABLE events (id BIGINT NOT NULL, part INT, pos BIGINT, sent_at DATETIME) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4");
         admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
@@ -62,12 +69,14 @@ final class TopicFixture implements AutoCloseable {
     }
 
     List<String> queryRows(String sql) {
-        return cluster.queryRows(name, sql);
+        return queryClient.executeQuery(name, sql).rows().stream()
+                .map(Joiner.on('|').useForNull("null")::join)
+                .toList();
     }
 
     /// Returns the job's row of `SHOW ROUTINE LOAD`, by column name.
     Map<String, String> showJob() {
-        SqlResult result = cluster.getClient().executeQuery(name, "SHOW ROUTINE LOAD FOR job");
+        SqlResult result = queryClient.executeQuery(name, "SHOW ROUTINE LOAD FOR job");
         Map<String, String> row = new HashMap<>();
         for (int index = 0; index < result.columns().size(); index++) {
             row.put(
@@ -102,5 +111,6 @@ final class TopicFixture implements AutoCloseable {
     public void close() {
         executeStatement("DROP DATABASE " + name);
         admin.close();
+        queryClient.close();
     }
 }

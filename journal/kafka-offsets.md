@@ -1,0 +1,33 @@
+# Kafka offsets and task assignment
+
+## Problem
+
+Each record must load once while task nodes are killed, or paused past their replacement and resumed. Consumption must
+resume within 5 s of a node failure, but the cluster declares a node dead only after 10 s. The alternatives below were
+rejected by reasoning; only the chosen design was built.
+
+## Safety is one check
+
+`CommitRoutineBatch` commits only if the job epoch and the start offsets equal the stored ones. So assignment needs no
+lease and no log entry. The leader keeps it in memory, moves partitions after 2 s of silence, and a wrong guess costs
+one aborted batch. A replicated assignment would have tied recovery to the 10 s verdict.
+
+A task never resolves an unknown commit outcome. It ends, and its successor reads the stored offsets. That costs up to
+one poll interval, and leaves one recovery path for every failure.
+
+## Smaller decisions
+
+| Question | Alternative | Counter-example | Choice |
+|---|---|---|---|
+| Lag in `SHOW` | The monitor's last sample | A client writes records, sees a lag of 0, and queries too early. | Ask the broker in the statement. |
+| Start of a new partition | Its first retained offset | Retention deletes records before discovery, and nobody is told. | Offset 0, so that the gap pauses the job. |
+| An invalid record with no tolerance | Abort its batch | Resetting the offset past it also skips the valid records before it. | Commit the records before it, then pause. |
+| `max_filter_ratio` | For each batch | A 200 ms batch can be one invalid record. | Over the error window, checked in the commit. |
+| `OFFSET_BEGINNING` when offsets are stored | Refuse as a repeat | Running the same `CREATE` after `STOP` would fail. | A default applies only where nothing is stored. |
+| `sasl.jaas.config` | Pass it through | It names a class for the server to load. | Build it from a user name and a password. |
+
+## Transforms
+
+Doris treats a field without a column as text, and SQL computes with text in floating point. `id = code + 2` would then
+store 9007199254740994 for the code 9007199254740993, and `amount = price * 100` would reject ordinary prices as
+inexact. So the planner binds the expressions twice, and parses a field as a decimal if all its uses are numeric.
