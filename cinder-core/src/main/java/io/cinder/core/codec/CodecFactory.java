@@ -10,7 +10,6 @@ import io.cinder.core.codec.ContainerCodecs.MapCodec;
 import io.cinder.core.codec.ContainerCodecs.NullableCodec;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -64,11 +63,12 @@ final class CodecFactory {
     }
 
     private ValueCodec createRecordCodec(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
-        var componentCodecs = new ValueCodec[components.length];
-        var codec = new ComponentsCodec(type, componentCodecs);
+        RecordAccess access = RecordAccess.of(type);
+        List<AnnotatedType> componentTypes = access.getComponentTypes();
+        var componentCodecs = new ValueCodec[componentTypes.size()];
+        var codec = new ComponentsCodec(access, componentCodecs);
         recordCodecs.put(type, codec);
-        Arrays.setAll(componentCodecs, index -> createComponentCodec(components[index].getAnnotatedType()));
+        Arrays.setAll(componentCodecs, index -> createComponentCodec(componentTypes.get(index)));
         return codec;
     }
 
