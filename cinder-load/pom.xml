@@ -13,7 +13,7 @@
   <description>The load path and its sources.</description>
 
   <properties>
-    <awssdk.version>2.59.7</awssdk.version>
+    <awssdk.version>2.61.4</awssdk.version>
   </properties>
 
   <dependencies>

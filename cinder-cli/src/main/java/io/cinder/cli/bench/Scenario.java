@@ -17,6 +17,7 @@ enum Scenario {
     SHORT_TIMEOUT(1, 50_000_000, 30, 0),
     OVERLOAD(32, 1_000_000, 32, 10),
     KAFKA(8, 1_000_000, 32, 15),
+    FILE_LOAD(16, 1_000_000, 32, 15),
     SOAK(8, 64_000, 32, 1_800),
     MANY_REPLICAS(4, 1_000_000, 32, 20),
     ROLLING_RESTART(8, 64_000, 32, 10),
@@ -50,6 +51,7 @@ enum Scenario {
             case SHORT_TIMEOUT -> new RetryScenario(context).runShortTimeout();
             case OVERLOAD -> new OverloadScenario(context).run();
             case KAFKA -> new KafkaScenario(context).run();
+            case FILE_LOAD -> new FileLoadScenario(context).run();
             case SOAK -> new SoakScenario(context).run();
             case MANY_REPLICAS -> new ManyReplicasScenario(context).run();
             case ROLLING_RESTART -> new MaintenanceScenario(context).runRollingRestart();

@@ -104,16 +104,17 @@ final class ClusterInitializer {
                 directory.resolve("data", name).toString());
     }
 
-    private Map<String, String> addRoleSettings(ClusterFile.Entry process, Map<String, String> sharedSettings) {
+    private Map<String, String> addRoleSettings(ClusterFile.Entry process, Map<String, String> sharedSettings)
+            throws IOException {
         Map<String, String> settings = new HashMap<>(sharedSettings);
         if (process.role() == ProcessRole.COORDINATOR) {
             settings.putAll(options.coordinatorSettings);
             return settings;
         }
-        if (options.importDirectory != null) {
-            settings.put(
-                    "import-directory", options.importDirectory.toAbsolutePath().toString());
-        }
+        Path importDirectory = options.importDirectory != null
+                ? options.importDirectory
+                : Files.createDirectories(directory.resolve("import"));
+        settings.put("import-directory", importDirectory.toAbsolutePath().toString());
         if (options.rackCount > 0) {
             settings.put(
                     "rack",

@@ -25,7 +25,8 @@ public final class ClusterOptions {
     @Option(
             names = "--import-dir",
             paramLabel = "PATH",
-            description = "Directory under which file:// paths of file loads must lie.")
+            description =
+                    "Directory under which file:// paths of file loads must lie. Default: import in the cluster directory.")
     public @Nullable Path importDirectory;
 
     @Option(

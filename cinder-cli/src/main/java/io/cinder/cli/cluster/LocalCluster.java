@@ -64,6 +64,18 @@ public final class LocalCluster {
     }
 
     /// Returns the URLs of all nodes and the credentials of user root.
+    /// Returns the directory under which the nodes read `file://` paths.
+    public Path getImportDirectory() {
+        try {
+            return Path.of(requireNonNull(
+                    ProcessFiles.of(directory, getNodes().getFirst().getName())
+                            .readSettings()
+                            .get("import-directory")));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     public ClientConfig getClientConfig() {
         return ClientConfig.of(getNodes().stream().map(LocalProcess::getHttpUrl).toList(), user, password);
     }

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.client.ClientException;
@@ -67,8 +68,12 @@ public final class LoadCommand extends BaseCommand {
             description = "How long to retry each file. Default: ${DEFAULT-VALUE}.")
     Duration retryTimeout = Duration.ZERO;
 
-    @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files to load.")
-    List<Path> files = new ArrayList<>();
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description =
+                    "Files to push. Or file:// or s3:// URIs with wildcards, which the nodes read and commit together under --label.")
+    List<String> sources = new ArrayList<>();
 
     private enum Outcome {
         LOADED,
@@ -82,6 +87,10 @@ public final class LoadCommand extends BaseCommand {
     public Integer call() throws IOException {
         List<String> nameParts = Splitter.on('.').splitToList(requireNonNull(qualifiedTable));
         checkArgument(nameParts.size() == 2, "Invalid --table=%s: expected DATABASE.TABLE", qualifiedTable);
+        if (sources.getFirst().contains("://")) {
+            return runFileLoad(nameParts.getFirst(), nameParts.getLast());
+        }
+        List<Path> files = sources.stream().map(Path::of).toList();
         checkArgument(label == null || files.size() == 1, "--label names one file, but fileCount=%s", files.size());
         checkArgument(parallelism > 0, "--parallelism=%s is not positive", parallelism);
         // A retry reads the file again, which a pipe does not allow.
@@ -112,6 +121,15 @@ public final class LoadCommand extends BaseCommand {
                         outcomes.count(Outcome.SKIPPED),
                         outcomes.count(Outcome.FAILED));
         return outcomes.contains(Outcome.FAILED) ? 1 : 0;
+    }
+
+    private int runFileLoad(String database, String table) throws IOException {
+        checkArgument(label != null, "A load of URIs needs --label");
+        ClientConfig config = connection.createClientConfig();
+        try (var client = new CinderClient(config.withTimeouts(config.attemptTimeout(), retryTimeout))) {
+            return new FileLoadRun(new RemoteFileLoad(client, database, label), getOutput(), getErrorOutput())
+                    .run(table, sources, options);
+        }
     }
 
     private FileReport loadFile(CinderClient client, String database, String table, Path path) {

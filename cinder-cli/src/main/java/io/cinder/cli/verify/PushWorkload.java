@@ -84,7 +84,7 @@ record PushWorkload(VerifyContext context) implements Workload {
 
     private Answer sendBatch(
             LocalProcess node, VerifyBatch batch, Payload payload, Duration timeout, RandomGenerator random) {
-        String csv = batch.formatCsv() + (payload == Payload.INVALID ? batch.id() + ",2027-02-30,1,invalid\n" : "");
+        String csv = batch.formatCsv(payload);
         RawRequest fixedLength = RawRequest.ofPush(
                 VerifyBatch.DATABASE, VerifyBatch.TABLE, VerifyBatch.formatLabel(batch.id()), UTF_8.encode(csv));
         RawRequest request = random.nextBoolean() ? fixedLength : fixedLength.withChunkedEncoding();

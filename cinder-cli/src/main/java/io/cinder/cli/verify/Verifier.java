@@ -40,7 +40,8 @@ public record Verifier(
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         try {
-            List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
+            List<Workload> workloads =
+                    new ArrayList<>(List.of(new PushWorkload(context), new FileLoadWorkload(context), readers));
             if (kafkaBrokers != null) {
                 workloads.add(new KafkaWorkload(context, kafkaBrokers));
             }

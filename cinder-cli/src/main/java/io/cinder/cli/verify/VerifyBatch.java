@@ -1,6 +1,7 @@
 package io.cinder.cli.verify;
 
 import io.cinder.cli.history.Digest;
+import io.cinder.cli.history.HistoryEvent;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -61,7 +62,8 @@ record VerifyBatch(long id, List<String> csvRows, Digest digest) {
         return "batch-" + batchId;
     }
 
-    String formatCsv() {
-        return String.join("", csvRows);
+    String formatCsv(HistoryEvent.Payload payload) {
+        return String.join("", csvRows)
+                + (payload == HistoryEvent.Payload.INVALID ? id + ",2027-02-30,1,invalid\n" : "");
     }
 }

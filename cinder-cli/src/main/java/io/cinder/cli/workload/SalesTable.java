@@ -48,14 +48,10 @@ public final class SalesTable {
     }
 
     public CheckedPush preparePush(SalesBatch batch) {
-        checkers.values().forEach(checker -> checker.recordSent(batch.getTotals()));
+        recordSent(batch.getTotals());
         RawRequest request = RawRequest.ofPush(database.getName(), name, name + "-" + batch.getIndex(), batch.getBody())
                 .withHeader("format", shape.format().getOptionValue());
-        return new CheckedPush(
-                database,
-                batch,
-                request,
-                () -> checkers.values().forEach(checker -> checker.recordAcknowledged(batch.getTotals())));
+        return new CheckedPush(database, batch, request, () -> recordAcknowledged(batch.getTotals()));
     }
 
     /// Sends a query once, and checks its answer if there is one.
@@ -89,6 +85,18 @@ public final class SalesTable {
         return SalesTotal.parseRow(queryReplica(DashboardQuery.GRAND_TOTAL, replicaNumber)
                 .parseJson()
                 .at("/rows/0"));
+    }
+
+    String getName() {
+        return name;
+    }
+
+    void recordSent(BatchTotals totals) {
+        checkers.values().forEach(checker -> checker.recordSent(totals));
+    }
+
+    void recordAcknowledged(BatchTotals totals) {
+        checkers.values().forEach(checker -> checker.recordAcknowledged(totals));
     }
 
     int getBatchBytes() {

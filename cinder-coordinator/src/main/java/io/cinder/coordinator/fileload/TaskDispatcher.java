@@ -16,6 +16,8 @@ import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,9 +39,10 @@ final class TaskDispatcher {
     private static final class Worker {
         int slotCount = 1;
         int runningTaskCount;
-        boolean failing;
-        /// The last task was only refused for lack of a slot, as while an earlier leader's tasks expire.
-        boolean busy;
+        /// Null if the last task succeeded.
+        @Nullable
+        ErrorCode lastFailure;
+
         long failureNanos;
     }
 
@@ -56,15 +59,18 @@ final class TaskDispatcher {
         this.nodes = nodes;
     }
 
+    /// A node that lacks a free slot, or access to the files, can still store and merge pieces.
     boolean isHealthy(NodeRecord node) {
-        return node.isAlive() && (!getWorker(node).failing || getWorker(node).busy);
+        ErrorCode failure = getWorker(node).lastFailure;
+        return node.isAlive()
+                && (failure == null || failure == ErrorCode.OVERLOADED || failure == ErrorCode.SOURCE_UNAVAILABLE);
     }
 
     /// A failing node gets one task at a time, until one succeeds.
     boolean hasFreeSlot(NodeRecord node) {
         Worker worker = getWorker(node);
         return node.isAlive()
-                && (worker.failing
+                && (worker.lastFailure != null
                         ? worker.runningTaskCount == 0
                                 && scheduler.getNanoTime() - worker.failureNanos >= FAILURE_PAUSE_NANOS
                         : worker.runningTaskCount < worker.slotCount);
@@ -76,21 +82,20 @@ final class TaskDispatcher {
                 .min(Comparator.comparingInt(node -> getWorker(node).runningTaskCount));
     }
 
-    /// Chooses a random healthy node, in another rack than `primary` if there is one.
+    /// Chooses another live node at random. It prefers healthy nodes, and among them those in another rack.
     @Nullable
     NodeDescriptor chooseBackupNode(NodeRecord primary) {
-        List<NodeRecord> others = nodes.getNodes().stream()
+        List<NodeRecord> others = new ArrayList<>(nodes.getNodes());
+        Collections.shuffle(others, random);
+        return others.stream()
                 .filter(node ->
-                        node.isActive() && isHealthy(node) && !node.getId().equals(primary.getId()))
-                .toList();
-        List<NodeRecord> remote = others.stream()
-                .filter(node ->
-                        !node.descriptor().rack().equals(primary.descriptor().rack()))
-                .toList();
-        List<NodeRecord> candidates = remote.isEmpty() ? others : remote;
-        return candidates.isEmpty()
-                ? null
-                : candidates.get(random.nextInt(candidates.size())).descriptor();
+                        node.isActive() && node.isAlive() && !node.getId().equals(primary.getId()))
+                .max(Comparator.comparing(this::isHealthy)
+                        .thenComparing(node -> !node.descriptor()
+                                .rack()
+                                .equals(primary.descriptor().rack())))
+                .map(NodeRecord::descriptor)
+                .orElse(null);
     }
 
     /// Polls the task while `isNeeded`. The node stops a task that is no longer polled.
@@ -109,8 +114,9 @@ final class TaskDispatcher {
                 result::completeExceptionally);
         return result.whenComplete((_, failure) -> {
             worker.runningTaskCount--;
-            worker.failing = failure != null && isNeeded.getAsBoolean();
-            worker.busy = failure != null && CinderException.from(failure).getCode() == ErrorCode.OVERLOADED;
+            worker.lastFailure = failure != null && isNeeded.getAsBoolean()
+                    ? CinderException.from(failure).getCode()
+                    : null;
             worker.failureNanos = scheduler.getNanoTime();
         });
     }

@@ -3,13 +3,10 @@ package io.cinder.load.file;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.schema.TableSchema;
+import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.protocol.fileload.PieceId;
 import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.storage.segment.EncodedSegment;
-import io.cinder.storage.segment.SegmentMerger;
-import io.cinder.storage.segment.SegmentSource;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +31,7 @@ final class PieceBuilder {
     private static final int SEGMENT_OVERHEAD_BYTES = 128;
 
     private final long attemptId;
-    private final SegmentMerger merger = new SegmentMerger();
+    private final TaskWorkspace workspace;
     private final TableSchema schema;
     /// By the ID of each bucket's first piece.
     private final LinkedHashMap<PieceId, Queue<ByteBuffer>> segmentsByBucket = new LinkedHashMap<>();
@@ -42,9 +39,10 @@ final class PieceBuilder {
     private final Set<Long> partitionKeys = new TreeSet<>();
     private long bufferedBytes;
 
-    PieceBuilder(long attemptId, TableSchema schema) {
+    PieceBuilder(long attemptId, TableSchema schema, TaskWorkspace workspace) {
         this.attemptId = attemptId;
         this.schema = schema;
+        this.workspace = workspace;
     }
 
     void addSegments(List<EncodedSegment> segments) {
@@ -68,7 +66,7 @@ final class PieceBuilder {
     }
 
     /// Turns about `maxBytes` of the buffered segments into pieces.
-    List<StagePieces.Piece> takePieces(long maxBytes) throws IOException {
+    List<StagePieces.Piece> takePieces(long maxBytes) {
         List<StagePieces.Piece> pieces = new ArrayList<>();
         long remainingBytes = Math.max(0, bufferedBytes - maxBytes);
         while (bufferedBytes > remainingBytes) {
@@ -82,7 +80,7 @@ final class PieceBuilder {
         return pieces;
     }
 
-    private ByteBuffer mergeSegments(Queue<ByteBuffer> segments) throws IOException {
+    private ByteBuffer mergeSegments(Queue<ByteBuffer> segments) {
         List<ByteBuffer> inputs = new ArrayList<>();
         int inputBytes = 0;
         while (!segments.isEmpty() && inputs.size() < MAX_FAN_IN && inputBytes < MAX_PIECE_BYTES) {
@@ -90,14 +88,6 @@ final class PieceBuilder {
             inputBytes += inputs.getLast().remaining();
         }
         bufferedBytes -= inputBytes + (long) inputs.size() * SEGMENT_OVERHEAD_BYTES;
-        if (inputs.size() == 1) {
-            return inputs.getFirst();
-        }
-        var output = new ByteArrayOutputStream(inputBytes);
-        merger.mergeLoadSegments(
-                schema,
-                inputs.stream().map(SegmentSource::of).toList(),
-                bytes -> output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining()));
-        return ByteBuffer.wrap(output.toByteArray());
+        return workspace.mergeSegments(schema, inputs);
     }
 }

@@ -37,6 +37,8 @@ final class S3FileSource implements FileSource {
     private static final Pattern URI_SYNTAX = Pattern.compile("s3a?://([^/]+)/(.+)", Pattern.DOTALL);
     private static final Set<Integer> CHANGED_OBJECT_STATUSES = Set.of(404, 412, 416);
 
+    private static final int MIN_SERVER_ERROR_STATUS = 500;
+
     /// The names of Doris, then those of StarRocks.
     private enum Property {
         ENDPOINT("s3.endpoint", "aws_endpoint", "aws.s3.endpoint"),
@@ -122,6 +124,14 @@ final class S3FileSource implements FileSource {
                             "s3://" + location.bucket() + "/" + object.key(), object.size(), object.eTag()))
                     .toList();
         } catch (SdkException failure) {
+            if (failure instanceof S3Exception refusal
+                    && refusal.statusCode() < MIN_SERVER_ERROR_STATUS
+                    && !refusal.isThrottlingException()) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "The object store refused to list '%s': %s".formatted(pattern, refusal.getMessage()),
+                        refusal);
+            }
             throw new IOException(failure.getMessage(), failure);
         }
     }

@@ -59,10 +59,10 @@ final class SplitReader implements AutoCloseable {
     private @Nullable InputError error;
 
     /// Takes over `source`.
-    SplitReader(FileTask.LoadSplit task, FileSource source, int chunkBytes) {
+    SplitReader(FileTask.LoadSplit task, FileSource source, TaskWorkspace workspace) {
         this.task = task;
         this.source = source;
-        this.workspace = new TaskWorkspace(chunkBytes);
+        this.workspace = workspace;
         this.startOffset = Objects.requireNonNullElse(task.recordOffset(), UNKNOWN_OFFSET);
         this.counters = new LoadCounters(0, 0, 0, task.split().getSizeBytes());
     }

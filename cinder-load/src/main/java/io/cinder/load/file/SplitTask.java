@@ -6,6 +6,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult;
 import io.cinder.protocol.fileload.StagePieces;
@@ -54,8 +55,9 @@ final class SplitTask {
         this.attemptId = attemptId;
         this.task = task;
         this.isCancelled = isCancelled;
-        this.reader = new SplitReader(task, source, config.chunkBytes());
-        this.pieces = new PieceBuilder(attemptId, task.table().schema());
+        var workspace = new TaskWorkspace(config.chunkBytes());
+        this.reader = new SplitReader(task, source, workspace);
+        this.pieces = new PieceBuilder(attemptId, task.table().schema(), workspace);
     }
 
     static CompletableFuture<FileTaskResult> run(

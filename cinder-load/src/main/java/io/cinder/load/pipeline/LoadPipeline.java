@@ -98,7 +98,7 @@ public final class LoadPipeline {
 
     /// Parses the input as rows of `table`. If the options do not fit the table, it throws or fails the result.
     public void startParsing(TableDefinition table, Instant currentTime, RowTally tally, SegmentSink sink) {
-        var segments = new SegmentBuffer(context.scheduler(), account, sink, this::advance, this::cancel);
+        var segments = new SegmentBuffer(context, table.schema(), account, sink, this::advance, this::cancel);
         Supplier<Target> binding =
                 () -> new Target(new RowEncoder(options, table, Map.of(), currentTime), tally, segments);
         if (options.hasExpressions()) {
@@ -148,11 +148,15 @@ public final class LoadPipeline {
     private void scheduleStallCheck() {
         timer = context.scheduler().schedule(context.config().stallTimeout(), () -> {
             scheduleStallCheck();
-            if (context.memoryBudget().hasWaiters()) {
+            boolean isContended = context.memoryBudget().hasWaiters();
+            if (isContended) {
                 feeder.interruptIfStalled();
-                if (target != null && target.segments().getBufferedBytes() > 0) {
-                    target.segments().flushSegments(/* isLast= */ false);
-                }
+            }
+            if (target != null
+                    && (isContended
+                            ? target.segments().getBufferedBytes() > 0
+                            : target.segments().isFull())) {
+                target.segments().flushSegments(/* isLast= */ false);
             }
         });
     }
@@ -184,7 +188,7 @@ public final class LoadPipeline {
         }
         // The decompressor takes its memory without waiting, because the budget may be full of input that waits for it.
         long outputChunkCount =
-                tasks.size() + (target == null ? 0 : target.segments().getHeldBytes() / chunkBytes);
+                tasks.size() + (target == null ? 0 : target.segments().getWritingBytes() / chunkBytes);
         if (outputChunkCount < (context.memoryBudget().hasSpareCapacity() ? DECOMPRESSED_CHUNK_COUNT : 1)) {
             submitTask(NO_INPUT, chunkBytes);
             account.addBytes(chunkBytes);
@@ -252,7 +256,7 @@ public final class LoadPipeline {
             target.tally().checkFilterRatio();
         }
         target.segments().addSegments(chunk.segments());
-        if (isLast || target.segments().getBufferedBytes() >= context.config().chunkBytes()) {
+        if (isLast || target.segments().isFull()) {
             target.segments().flushSegments(isLast);
         }
     }

@@ -2,35 +2,53 @@ package io.cinder.load.pipeline;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
-/// Collects a pipeline's segments into writes, and accounts for them until they are written. It belongs to the event
-/// loop.
+/// Collects a pipeline's segments into writes, and accounts for them until they are written. It belongs to the
+/// event loop.
+///
+/// With hundreds of tablets, a chunk has only a few rows for each. Replicas need heap for every segment, so a long
+/// load of that kind collects more segments while memory is free, and merges them before each write.
 final class SegmentBuffer {
     /// The approximate heap size of the objects that describe and route a segment.
     private static final int SEGMENT_OVERHEAD_BYTES = 256;
 
-    private final Scheduler scheduler;
+    /// Below this mean, the fixed cost of a segment on three replicas exceeds that of merging its rows once.
+    private static final int MIN_UNMERGED_ROW_COUNT = 256;
+
+    private record Bucket(long partitionKey, int index) {}
+
+    private final PipelineContext context;
+    private final TableSchema schema;
     private final MemoryBudget.Account account;
     private final SegmentSink sink;
     private final Runnable onWritten;
     private final Consumer<CinderException> onFailure;
     private List<EncodedSegment> segments = new ArrayList<>();
+    /// Completes when the sink has been called for all flushes so far, which keeps those calls in order.
+    private CompletableFuture<?> sinkCalls = CompletableFuture.allOf();
     private long bufferedBytes;
-    private long heldBytes;
+    private long bufferedRowCount;
+    private long writingBytes;
     private int runningWriteCount;
 
     SegmentBuffer(
-            Scheduler scheduler,
+            PipelineContext context,
+            TableSchema schema,
             MemoryBudget.Account account,
             SegmentSink sink,
             Runnable onWritten,
             Consumer<CinderException> onFailure) {
-        this.scheduler = scheduler;
+        this.context = context;
+        this.schema = schema;
         this.account = account;
         this.sink = sink;
         this.onWritten = onWritten;
@@ -42,41 +60,75 @@ final class SegmentBuffer {
         return bufferedBytes;
     }
 
-    /// Returns the size of the buffered segments and of those in running writes.
-    long getHeldBytes() {
-        return heldBytes;
+    long getWritingBytes() {
+        return writingBytes;
     }
 
     boolean isWriting() {
         return runningWriteCount > 0;
     }
 
+    boolean isFull() {
+        PipelineConfig config = context.config();
+        boolean awaitsMerge =
+                hasTinySegments() && context.memoryBudget().hasSpareCapacity() && bufferedBytes < config.mergeBytes();
+        return bufferedBytes >= config.chunkBytes() && !awaitsMerge;
+    }
+
     void addSegments(List<EncodedSegment> newSegments) {
         long sizeBytes = 0;
         for (EncodedSegment segment : newSegments) {
             sizeBytes += SEGMENT_OVERHEAD_BYTES + segment.bytes().remaining();
+            bufferedRowCount += segment.rowCount();
         }
         segments.addAll(newSegments);
         bufferedBytes += sizeBytes;
-        heldBytes += sizeBytes;
         account.addBytes(sizeBytes);
     }
 
+    /// The last write is never merged, because the client waits for it.
     void flushSegments(boolean isLast) {
         List<EncodedSegment> flushed = segments;
         long sizeBytes = bufferedBytes;
+        CompletableFuture<List<EncodedSegment>> prepared = !isLast && hasTinySegments()
+                ? context.submitTask(workspace -> mergeSegments(flushed, workspace))
+                : CompletableFuture.completedFuture(flushed);
         segments = new ArrayList<>();
         bufferedBytes = 0;
+        bufferedRowCount = 0;
+        writingBytes += sizeBytes;
         runningWriteCount++;
-        Futures.addCallback(
-                sink.writeSegments(flushed, isLast),
-                scheduler,
-                _ -> {
-                    runningWriteCount--;
-                    heldBytes -= sizeBytes;
-                    account.addBytes(-sizeBytes);
-                    onWritten.run();
-                },
-                onFailure);
+        sinkCalls = prepared.thenAcceptBoth(
+                sinkCalls,
+                (written, _) -> Futures.addCallback(
+                        sink.writeSegments(written, isLast), context.scheduler(), _ -> endWrite(sizeBytes), onFailure));
+        Futures.addCallback(sinkCalls, context.scheduler(), _ -> {}, onFailure);
+    }
+
+    private void endWrite(long sizeBytes) {
+        runningWriteCount--;
+        writingBytes -= sizeBytes;
+        account.addBytes(-sizeBytes);
+        onWritten.run();
+    }
+
+    private boolean hasTinySegments() {
+        return bufferedRowCount < (long) MIN_UNMERGED_ROW_COUNT * segments.size();
+    }
+
+    private List<EncodedSegment> mergeSegments(List<EncodedSegment> inputs, TaskWorkspace workspace) {
+        Map<Bucket, List<EncodedSegment>> inputsByBucket = inputs.stream()
+                .collect(Collectors.groupingBy(
+                        segment -> new Bucket(segment.partitionKey(), segment.bucketIndex()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        List<EncodedSegment> merged = new ArrayList<>();
+        inputsByBucket.forEach((bucket, group) -> merged.add(new EncodedSegment(
+                bucket.partitionKey(),
+                bucket.index(),
+                group.stream().mapToInt(EncodedSegment::rowCount).sum(),
+                workspace.mergeSegments(
+                        schema, group.stream().map(EncodedSegment::bytes).toList()))));
+        return merged;
     }
 }

@@ -1,13 +1,22 @@
 package io.cinder.load.pipeline;
 
+import com.google.common.base.Suppliers;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.SegmentMerger;
+import io.cinder.storage.segment.SegmentSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /// The scratch memory of one task, reused across loads and tables. One thread uses it at a time.
 ///
@@ -25,6 +34,7 @@ public final class TaskWorkspace {
     final BatchEncoder encoder = new BatchEncoder();
 
     private final int chunkBytes;
+    private final Supplier<SegmentMerger> merger = Suppliers.memoize(SegmentMerger::new);
     private byte[] buffer = new byte[0];
     private List<Column> batchColumns = List.of();
     private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
@@ -35,6 +45,26 @@ public final class TaskWorkspace {
 
     public int getChunkBytes() {
         return chunkBytes;
+    }
+
+    /// Merges load segments of one tablet into one.
+    public ByteBuffer mergeSegments(TableSchema schema, List<ByteBuffer> segments) {
+        if (segments.size() == 1) {
+            return segments.getFirst();
+        }
+        var output = new ByteArrayOutputStream(
+                segments.stream().mapToInt(ByteBuffer::remaining).sum());
+        try {
+            merger.get()
+                    .mergeLoadSegments(
+                            schema,
+                            segments.stream().map(SegmentSource::of).toList(),
+                            bytes -> output.write(
+                                    bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining()));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return ByteBuffer.wrap(output.toByteArray());
     }
 
     byte[] getBuffer() {

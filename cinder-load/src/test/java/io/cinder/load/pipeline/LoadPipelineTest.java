@@ -107,6 +107,15 @@ class LoadPipelineTest {
     }
 
     @Test
+    void mergesTinySegmentsOfLongLoad() {
+        pipelines = createFactory(4 << 10, Long.MAX_VALUE);
+        var load = new Load(TestRows.createCsv(100_000));
+        load.assertLoadsAllRows(100_000);
+        // Each chunk has about 20 rows for each tablet.
+        assertThat(load.segments.getFirst().rowCount()).isGreaterThan(500);
+    }
+
+    @Test
     void computesSameFingerprintWhenCompressedOrOnlyHashed() {
         byte[] body = TestRows.createCsv(60_000);
         InputSummary expected = simulation.await(new Load(body).result);
@@ -214,7 +223,12 @@ class LoadPipelineTest {
 
     private PipelineFactory createFactory(int chunkBytes, long maxInputBytes) {
         var config = new PipelineConfig(
-                chunkBytes, BUDGET_BYTES, Duration.ofSeconds(3), Duration.ofMillis(100), maxInputBytes);
+                chunkBytes,
+                BUDGET_BYTES / 8,
+                BUDGET_BYTES,
+                Duration.ofSeconds(3),
+                Duration.ofMillis(100),
+                maxInputBytes);
         return new PipelineFactory(process.getEnvironment(), config, new PrometheusRegistry());
     }
 }

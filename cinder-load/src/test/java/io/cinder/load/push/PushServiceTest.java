@@ -46,7 +46,7 @@ class PushServiceTest {
     private static final byte[] LARGE_BODY = TestRows.createCsv(LARGE_ROW_COUNT);
     private static final LoadConfig CONFIG = new LoadConfig(
             TransactionConfig.forHeap(8 << 20),
-            new PipelineConfig(64 << 10, 16 << 20, Duration.ofSeconds(3), Duration.ofMillis(100), Long.MAX_VALUE),
+            new PipelineConfig(64 << 10, 0, 16 << 20, Duration.ofSeconds(3), Duration.ofMillis(100), Long.MAX_VALUE),
             PushConfig.DEFAULT);
 
     private final List<SimulatedProcess> processes = new ArrayList<>();

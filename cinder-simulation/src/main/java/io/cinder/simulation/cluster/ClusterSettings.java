@@ -3,6 +3,7 @@ package io.cinder.simulation.cluster;
 import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.consensus.ConsensusConfig;
 import io.cinder.load.LoadConfig;
+import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.pipeline.PipelineConfig;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.storage.StorageConfig;
@@ -24,6 +25,7 @@ record ClusterSettings(
         ConsensusConfig consensus,
         StorageConfig storage,
         LoadConfig load,
+        FileTaskConfig fileTasks,
         ScanConfig scan) {
 
     static ClusterSettings drawSettings(RandomGenerator random) {
@@ -35,6 +37,10 @@ record ClusterSettings(
                 new ConsensusConfig(random.nextInt(30, 400), 1 << 20, 4 << 10, random.nextInt(2 << 10, 32 << 10)),
                 drawStorageConfig(random),
                 drawLoadConfig(random),
+                new FileTaskConfig(
+                        /* slotCount= */ random.nextInt(1, 4),
+                        /* chunkBytes= */ 64 << random.nextInt(4),
+                        /* bufferBytes= */ 256 << random.nextInt(6)),
                 new ScanConfig(
                         random.nextInt(32 << 10),
                         random.nextBoolean() ? 1 << 10 : 1 << 20,
@@ -86,6 +92,7 @@ record ClusterSettings(
         LoadConfig defaults = LoadConfig.forMachine(random.nextBoolean() ? 256 << 10 : 64 << 20, 2);
         var pipeline = new PipelineConfig(
                 /* chunkBytes= */ 256 << random.nextInt(5),
+                /* mergeBytes= */ random.nextInt(4 << 10),
                 /* memoryBudgetBytes= */ 16 << 20,
                 defaults.pipeline().admissionTimeout(),
                 defaults.pipeline().stallTimeout(),

@@ -19,11 +19,13 @@ public final class SimulatedCluster {
     private final Simulation simulation;
     private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final SimulatedFileStore fileStore;
     private final SimulatedProcess clientProcess;
     private final CoordinatorClient coordinatorClient;
 
     public SimulatedCluster(Simulation simulation) {
         this.simulation = simulation;
+        this.fileStore = new SimulatedFileStore(simulation.getRandom());
         ClusterSettings settings = ClusterSettings.drawSettings(simulation.getRandom());
         var addressesByName = new LinkedHashMap<String, Address>();
         for (int number = 1; number <= settings.coordinatorCount(); number++) {
@@ -37,7 +39,8 @@ public final class SimulatedCluster {
                     simulation.addProcess("node-" + number),
                     settings,
                     addresses,
-                    "rack-" + number % settings.rackCount()));
+                    "rack-" + number % settings.rackCount(),
+                    fileStore));
         }
         clientProcess = simulation.addProcess("client");
         coordinatorClient =
@@ -53,6 +56,10 @@ public final class SimulatedCluster {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    public SimulatedFileStore getFileStore() {
+        return fileStore;
     }
 
     public List<SimulatedCoordinator> getCoordinators() {

@@ -8,6 +8,8 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.Loader;
+import io.cinder.load.file.FileSource;
+import io.cinder.load.file.FileTaskRunner;
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.metadata.CachingMetadataClient;
@@ -35,19 +37,27 @@ public final class SimulatedNode extends SimulatedServer {
     private static final long QUERY_MEMORY_BYTES = 256 << 20;
 
     /// The services of one run of the process.
-    public record Services(NodeContext context, StorageService storage, PushService pushes, ScanRouter router) {}
+    public record Services(
+            NodeContext context, StorageService storage, Loader loader, PushService pushes, ScanRouter router) {}
 
     private final ClusterSettings settings;
     private final List<Address> coordinatorAddresses;
     private final String rack;
     private final List<Consumer<Loader>> extraServices = new ArrayList<>();
+    private final FileSource fileStore;
     private @Nullable Services services;
 
-    SimulatedNode(SimulatedProcess process, ClusterSettings settings, List<Address> coordinatorAddresses, String rack) {
+    SimulatedNode(
+            SimulatedProcess process,
+            ClusterSettings settings,
+            List<Address> coordinatorAddresses,
+            String rack,
+            FileSource fileStore) {
         super(process);
         this.settings = settings;
         this.coordinatorAddresses = coordinatorAddresses;
         this.rack = rack;
+        this.fileStore = fileStore;
     }
 
     /// Returns the services if the process runs and has become ready. It may be paused.
@@ -105,6 +115,7 @@ public final class SimulatedNode extends SimulatedServer {
         var loader = new Loader(context, settings.load(), registry);
         var pushes = new PushService(loader, registry);
         extraServices.forEach(starter -> starter.accept(loader));
+        var _ = new FileTaskRunner(context, settings.fileTasks(), _ -> fileStore, storage.getPieceMerger());
         var memoryPool = new QueryMemoryPool(QUERY_MEMORY_BYTES, QUERY_MEMORY_BYTES);
         new ScanService(context.environment(), storage.getReplicaReader(), settings.scan(), memoryPool, registry)
                 .registerHandlers(context.rpc());
@@ -115,6 +126,6 @@ public final class SimulatedNode extends SimulatedServer {
                 RoutingConfig.DEFAULT,
                 registry);
         exitWhenTerminated(storage.getTermination());
-        return storage.start().thenApply(_ -> new Services(context, storage, pushes, router));
+        return storage.start().thenApply(_ -> new Services(context, storage, loader, pushes, router));
     }
 }

@@ -51,6 +51,14 @@ public final class Workload {
             repeatOperation(1200, this::readRandomTable);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
+        if (random.nextInt(3) == 0) {
+            var fileLoads = new FileLoadClient(cluster);
+            repeatOperation(
+                    3_000,
+                    () -> random.nextInt(5) == 0
+                            ? fileLoads.overwriteTable(administrator.getTables().getLast())
+                            : fileLoads.loadRandomPayload(cluster.drawElement(administrator.getTables()), null));
+        }
     }
 
     /// Lets the running operations finish, and starts no more.

@@ -1,0 +1,70 @@
+package io.cinder.load.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.error.CinderException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalFileSourceTest {
+    private Path importDirectory;
+
+    @BeforeEach
+    void createFiles(@TempDir Path directory) throws IOException {
+        importDirectory = directory.resolve("import");
+        for (String name : List.of(
+                "import/day/a.csv",
+                "import/day/b.json",
+                "import/day/.a.csv.crc",
+                "import/day/_SUCCESS",
+                "import/day/late/c.csv",
+                "import-other/d.csv")) {
+            Files.createDirectories(directory.resolve(name).getParent());
+            Files.writeString(directory.resolve(name), "1\n");
+        }
+        Files.createSymbolicLink(importDirectory.resolve("outside.csv"), directory.resolve("import-other/d.csv"));
+        Files.createSymbolicLink(importDirectory.resolve("outside"), directory.resolve("import-other"));
+        Files.createSymbolicLink(importDirectory.resolve("latest"), importDirectory.resolve("day"));
+    }
+
+    @Test
+    void matchesWildcardsAndSkipsByProducts() throws IOException {
+        assertThat(listNames("day/*")).containsExactlyInAnyOrder("day/a.csv", "day/b.json");
+        assertThat(listNames("day/**.csv")).containsExactlyInAnyOrder("day/a.csv", "day/late/c.csv");
+        assertThat(listNames("latest/{a,z}.cs?")).containsExactly("latest/a.csv");
+        assertThat(listNames("missing/*")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "../import-other/d.csv",
+                "day/../../*/*.csv",
+                "../missing/*",
+                "outside.csv",
+                "*.csv",
+                "outside/*",
+                "*/d.csv"
+            })
+    void refusesPathThatLeavesImportDirectory(String pattern) {
+        assertThatThrownBy(() -> listNames(pattern))
+                .isInstanceOf(CinderException.class)
+                .hasMessageContaining("import directory");
+    }
+
+    private List<String> listNames(String pattern) throws IOException {
+        String prefix = "file://" + importDirectory + "/";
+        return new LocalFileSource(importDirectory)
+                .listFiles(prefix + pattern, 100).stream()
+                        .map(file -> file.uri().substring(prefix.length()))
+                        .toList();
+    }
+}

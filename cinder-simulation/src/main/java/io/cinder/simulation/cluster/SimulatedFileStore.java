@@ -1,0 +1,47 @@
+package io.cinder.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.load.file.FileSource;
+import io.cinder.protocol.fileload.SourceFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/// The files that all nodes can read. Some reads fail, as those of an object store do.
+public final class SimulatedFileStore implements FileSource {
+    private static final double READ_FAILURE_PROBABILITY = 0.005;
+
+    private final RandomGenerator random;
+    private final Map<String, byte[]> contentsByUri = new TreeMap<>();
+
+    SimulatedFileStore(RandomGenerator random) {
+        this.random = random;
+    }
+
+    public void addFile(String uri, String contents) {
+        contentsByUri.put(uri, contents.getBytes(UTF_8));
+    }
+
+    /// A pattern is a prefix.
+    @Override
+    public List<SourceFile> listFiles(String pattern, int maxCount) {
+        return contentsByUri.entrySet().stream()
+                .filter(file -> file.getKey().startsWith(pattern))
+                .limit(maxCount)
+                .map(file -> new SourceFile(file.getKey(), file.getValue().length, "1"))
+                .toList();
+    }
+
+    @Override
+    public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
+        if (random.nextDouble() < READ_FAILURE_PROBABILITY) {
+            throw new IOException("Simulated read failure of uri=" + file.uri());
+        }
+        target.put(requireNonNull(contentsByUri.get(file.uri())), Math.toIntExact(position), target.remaining());
+    }
+}

@@ -1,0 +1,250 @@
+package io.cinder.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.id.Label;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputDialect;
+import io.cinder.load.file.FileLoadPlan;
+import io.cinder.load.pipeline.InputQueue;
+import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushOutcome;
+import io.cinder.load.push.PushRequest;
+import io.cinder.load.push.PushService;
+import io.cinder.load.transaction.TransactionRequest;
+import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.fileload.FileLoadSpec;
+import io.cinder.protocol.fileload.FileLoadStatus;
+import io.cinder.protocol.fileload.ListFileLoads;
+import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.metadata.PartitionTtl;
+import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedCoordinator;
+import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.testkit.SimulatedDisk;
+import io.cinder.testkit.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Injects faults at chosen points of a file load, which random fault schedules reach only rarely.
+class FileLoadFaultTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    private static final int ROW_COUNT = 5_000;
+    private static final int SPLIT_COUNT = 200;
+    private static final List<Long> FIRST_DAY = List.of(0L);
+
+    private final Simulation simulation = new Simulation(4);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation);
+    private TableDescriptor table;
+
+    @BeforeEach
+    void createTable() {
+        cluster.start();
+        var schema = new TableSchema(
+                1,
+                List.of(
+                        new Column(0, "id", DataType.BIGINT, false),
+                        new Column(1, "day", DataType.DATE, false),
+                        new Column(2, "note", DataType.STRING, true)),
+                List.of(0),
+                List.of(0),
+                3,
+                new Partitioning(1, PartitionUnit.DAY));
+        call(new CreateDatabase(createRequestId(), "retail", false));
+        call(new CreateTable(
+                createRequestId(),
+                "retail",
+                new TableDefinition("sales", schema, 3, Map.of(PartitionTtl.PROPERTY, "30 DAY")),
+                false));
+        table = call(new ReadSnapshot(0, 0, List.of())).catalog().tables().getFirst();
+    }
+
+    @Test
+    void repeatsNoCompletedSplitWhenNodeAndLeaderFailAtNinetyPercent() {
+        submitJob("nightly", formatRows(ROW_COUNT), SPLIT_COUNT, null);
+        runUntilCompleted(SPLIT_COUNT * 9 / 10);
+        cluster.getNodes().getFirst().getProcess().failPower();
+        cluster.getCoordinators().stream()
+                .filter(SimulatedCoordinator::isLeader)
+                .forEach(leader -> leader.getProcess().kill());
+
+        assertThat(awaitCommit().progress().repeatedSplitCount()).isZero();
+    }
+
+    @Test
+    void repeatsSplitsWhoseCopiesAreAllLost() {
+        submitJob("nightly", formatRows(ROW_COUNT), SPLIT_COUNT, null);
+        runUntilCompleted(SPLIT_COUNT);
+        cluster.getNodes().subList(0, 2).forEach(SimulatedNode::restart);
+
+        FileLoadStatus.Progress progress = awaitCommit().progress();
+        assertThat(progress.repeatedSplitCount()).isBetween(1L, SPLIT_COUNT / 2L);
+        assertThat(progress.counters().loadedRowCount()).isEqualTo(ROW_COUNT);
+    }
+
+    /// Over 16 groups of 128 pieces need a second merge pass.
+    @Test
+    void mergesThousandsOfPiecesPerTablet() {
+        submitJob("nightly", formatRows(30_000), 2_400, null);
+        assertThat(awaitCommit().progress().counters().loadedRowCount()).isEqualTo(30_000);
+    }
+
+    @Test
+    void namesAbsoluteLineOfFirstInvalidRowDespiteWrongGuessesAndFreesLabelAndDisk() {
+        String rows = "1,1970-01-01,\"quoted\nline,that,is,no,record\"\n".repeat(500);
+        submitJob("nightly", rows + "2,1970-02-30,first\n" + rows + "second,,\n", 70, null);
+        assertThat(awaitCancellation()).startsWith("File 'nightly.csv', line 1001, column day, value '1970-02-30'");
+        simulation.runUntil(() -> cluster.getNodes().stream()
+                .flatMap(node -> node.getProcess().getDisk().listFiles().stream())
+                .noneMatch(path -> path.endsWith(".segments")));
+
+        submitJob("nightly", rows, 70, null);
+        FileLoadStatus.Progress progress = awaitCommit().progress();
+        assertThat(progress.counters().loadedRowCount()).isEqualTo(500);
+        assertThat(progress.repeatedSplitCount()).isPositive();
+    }
+
+    @Test
+    void failsWhileDisksStillHaveRoomForPushes() throws IOException {
+        for (SimulatedNode node : cluster.getNodes()) {
+            SimulatedDisk disk = node.getProcess().getDisk();
+            disk.mount().createFile("other-data").writeFully(0, ByteBuffer.allocate(4 << 20));
+            // Pushes need 5% of the capacity, and file loads 10%.
+            disk.setCapacityBytes(disk.getUsedBytes() * 100 / 92);
+        }
+        simulation.runFor(Duration.ofSeconds(2));
+        submitJob("nightly", formatRows(10), 1, null);
+        assertThat(awaitCancellation()).contains("too full for file loads");
+
+        PushService pushes =
+                cluster.getNodes().getFirst().findServices().orElseThrow().pushes();
+        InputQueue body = pushes.createBody(OptionalLong.empty(), () -> {});
+        body.addBytes(UTF_8.encode(formatRows(10)), () -> {});
+        body.endInput();
+        var push = new PushRequest(
+                "retail", "sales", new Label("nightly"), "root", PushOptions.parse(Map.of(), InputDialect.NATIVE));
+        assertThat(simulation.await(pushes.startPush(push, body)).outcome()).isEqualTo(new PushOutcome.Loaded());
+    }
+
+    @Test
+    void cancelsOverwriteAfterConcurrentCommitUnlessForcedAndCountsRemovedRowsAcrossRestart() {
+        submitJob("reload", formatRows(ROW_COUNT), 1_000, new FileLoadSpec.Overwrite(FIRST_DAY, 0));
+        submitJob("late", formatRows(7), 1, null);
+        awaitCommit();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(call(new ListFileLoads(table.databaseId()))
+                        .jobs()
+                        .getFirst()
+                        .transaction()
+                        .status()
+                        .toString())
+                .contains("overwrite_force");
+        submitJob("later", formatRows(5), 1, null);
+        awaitCommit();
+        cluster.getCoordinators().forEach(SimulatedCoordinator::restart);
+
+        submitJob("reload", formatRows(3), 1, new FileLoadSpec.Overwrite(FIRST_DAY, Long.MAX_VALUE));
+        assertThat(awaitCommit().removedRowCount()).isEqualTo(12);
+    }
+
+    @Test
+    void expiresPartitionsOnlyWhenBothClockAndNewerDataAreBeyondTheirTtl() {
+        submitJob("nightly", "1,1970-01-01,\n2,1970-01-02,\n3,1970-01-31,\n", 1, null);
+        awaitCommit();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(call(new ReadSnapshot(0, 0, List.of(new ReadSnapshot.KnownTable(table.id(), 0))))
+                        .tables()
+                        .getFirst()
+                        .changedPartitions())
+                .map(partition -> TimeUnit.MICROSECONDS.toDays(partition.key()))
+                .containsExactlyInAnyOrder(1L, 30L);
+    }
+
+    private static String formatRows(int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(id -> id + ",1970-01-01,note\n")
+                .collect(Collectors.joining());
+    }
+
+    private void submitJob(String label, String contents, int splitCount, FileLoadSpec.Overwrite overwrite) {
+        cluster.getFileStore().addFile(label + ".csv", contents);
+        var plan = FileLoadPlan.create(
+                cluster.getFileStore(),
+                List.of(new FileLoadPlan.DataDescription(List.of(label + ".csv"), Map.of())),
+                table.definition(),
+                "");
+        var request =
+                new TransactionRequest("retail", "sales", new Label(label), "root", TIMEOUT, LoadSource.FILE_LOAD);
+        BeginTransaction begin = cluster.getNodes()
+                .getFirst()
+                .findServices()
+                .orElseThrow()
+                .loader()
+                .transactions()
+                .createBegin(request, table.id());
+        var spec = new FileLoadSpec(
+                plan.inputOptions(), Map.of(), 0, Math.ceilDiv(contents.length(), splitCount), overwrite);
+        call(new SubmitFileLoad(createRequestId(), begin, spec, plan.files(), plan.fingerprint()));
+    }
+
+    private void runUntilCompleted(int splitCount) {
+        FileLoadStatus status = pollNewestJob(job -> job.progress().completedSplitCount() >= splitCount);
+        assertThat(status.transaction().status()).isInstanceOf(TransactionRecord.Running.class);
+    }
+
+    private FileLoadStatus awaitCommit() {
+        FileLoadStatus status = pollNewestJob(_ -> false);
+        assertThat(status.transaction().status()).isInstanceOf(TransactionRecord.Committed.class);
+        return status;
+    }
+
+    private String awaitCancellation() {
+        return ((TransactionRecord.Aborted)
+                        pollNewestJob(_ -> false).transaction().status())
+                .reason();
+    }
+
+    /// Returns when the job satisfies `condition` or has ended.
+    private FileLoadStatus pollNewestJob(Predicate<FileLoadStatus> condition) {
+        while (true) {
+            FileLoadStatus status =
+                    call(new ListFileLoads(table.databaseId())).jobs().getLast();
+            if (condition.test(status) || !(status.transaction().status() instanceof TransactionRecord.Running)) {
+                return status;
+            }
+            simulation.runFor(Duration.ofMillis(5));
+        }
+    }
+
+    private <R> R call(LeaderRequest<R> request) {
+        return simulation.await(cluster.getCoordinatorClient().call(request, TIMEOUT));
+    }
+
+    private UUID createRequestId() {
+        return new UUID(simulation.getRandom().nextLong(), 0);
+    }
+}

@@ -1,0 +1,232 @@
+package io.cinder.tests.fileload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.support.RemoteFileLoad;
+import io.cinder.client.ClientException;
+import io.cinder.client.Push;
+import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.gaul.s3proxy.S3Proxy;
+import org.gaul.s3proxy.auth.AuthenticationType;
+import org.gaul.s3proxy.nio2blob.FilesystemNio2BlobStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(SharedCluster.class)
+class FileLoadTest {
+    static final String CREATE_TABLE = """
+            CREATE TABLE sales (id BIGINT NOT NULL, sold_on DATE NOT NULL, note VARCHAR(32))
+            DUPLICATE KEY (id) PARTITION BY date_trunc('day', sold_on) DISTRIBUTED BY HASH (id) BUCKETS 4""";
+
+    private static final String TOTALS = "SELECT COUNT(*), SUM(id) FROM sales";
+
+    private final TestCluster cluster;
+    private final String database;
+    private final Path directory;
+    private final RemoteFileLoad job;
+
+    FileLoadTest(TestCluster cluster) throws IOException {
+        this.cluster = cluster;
+        this.database = cluster.createDatabase(CREATE_TABLE);
+        this.directory = Files.createDirectory(
+                cluster.getLocalCluster().getImportDirectory().resolve(database));
+        this.job = new RemoteFileLoad(cluster.getClient(), database, "nightly");
+    }
+
+    @Test
+    void loadsOnceAndReportsConflictAfterFilesChange() throws IOException {
+        writeFile("a.csv", "1,2027-01-01,\"gift\n2,2027-01-01,wrap\"\n3,2027-01-02,\\N\n");
+        writeFile("b.csv", "4,2027-01-02,plain");
+        String statement = """
+                LOAD LABEL nightly (DATA INFILE ("DIRECTORY/*.csv") INTO TABLE sales COLUMNS TERMINATED BY "," FORMAT AS "csv")
+                PROPERTIES ("split_size" = "7")""";
+        assertThat(runJob(statement).state()).isEqualTo("FINISHED");
+        assertThat(runJob(statement).details().path("LoadedRows").asInt()).isEqualTo(3);
+        assertThat(cluster.queryRows(database, "SHOW LOAD")).hasSize(1);
+        assertThat(cluster.queryRows(database, "SELECT id, note FROM sales ORDER BY id"))
+                .containsExactly("1|gift\n2,2027-01-01,wrap", "3|null", "4|plain");
+
+        writeFile("c.csv", "");
+        assertThatThrownBy(() -> runJob(statement))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo("LABEL_CONFLICT"));
+    }
+
+    @Test
+    void loadsEachFormatByItsExtensionAndPushesParquet() throws SQLException, IOException {
+        var settings = new Properties();
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:", settings);
+                Statement statement = duckDb.createStatement()) {
+            statement.execute(
+                    "CREATE TABLE sales AS SELECT range AS id, DATE '2027-01-01' AS sold_on, 'n' || range AS note FROM range(50000)");
+            for (String target :
+                    List.of("a.parquet' (ROW_GROUP_SIZE 4096)", "b.json'", "c.csv.gz' (HEADER false)", "d.json.zst'")) {
+                statement.execute("COPY sales TO '" + directory + "/" + target);
+            }
+        }
+        CommandOutput output = CommandOutput.runCinder(
+                "load",
+                "--dir",
+                cluster.getLocalCluster().getDirectory().toString(),
+                "--table",
+                database + ".sales",
+                "--label",
+                "nightly",
+                "-o",
+                "split_size=100000",
+                "file://" + directory + "/*");
+        assertThat(output.text()).contains("] 100%", "LOADED: 200000 rows");
+
+        cluster.getClient()
+                .pushBatch(Push.ofFile(database, "sales", "pushed", directory.resolve("a.parquet"))
+                        .withOptions(Map.of("format", "parquet")));
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("250000|" + 5 * (49_999L * 50_000 / 2));
+    }
+
+    @Test
+    void namesInvalidRowAndLeavesLabelFree() throws IOException {
+        writeFile("a.csv", "id;sold_on\n" + "1;2027-01-01\n".repeat(1_000) + "two;2027-01-01\n");
+        String statement = """
+                LOAD LABEL nightly (DATA INFILE ("DIRECTORY/a.csv") INTO TABLE sales COLUMNS TERMINATED BY ";"
+                FORMAT AS "csv" (skip_header = 1) (id, sold_on)) WITH BROKER PROPERTIES ("split_size" = "1000", "max_filter_ratio" = "RATIO")""";
+        String expected = "File 'file://" + directory + "/a.csv', line 1002, column id, value 'two'";
+        assertThat(runJob(statement.replace("RATIO", "0")).errorMessage()).startsWith(expected);
+        assertThat(runJob(statement.replace("RATIO", "0.0001")).errorMessage())
+                .startsWith(expected)
+                .contains("1 of 1001");
+        assertThat(cluster.queryRows(database, "SHOW PARTITIONS FROM sales")).isEmpty();
+
+        assertThat(runJob(statement.replace("RATIO", "0.01"))
+                        .details()
+                        .path("FirstRejectedRow")
+                        .asText())
+                .startsWith(expected);
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("1000|1000");
+    }
+
+    @Test
+    void overwritesNamedPartitionsUnlessTheyChangedSinceSnapshot() throws IOException {
+        long emptySnapshot = cluster.getClient().executeQuery(database, TOTALS).snapshot();
+        cluster.getClient()
+                .pushBatch(Push.ofText(
+                        database, "sales", "old", "1,2027-01-01,\n2,2027-01-01,\n4,2027-01-02,\n8,2027-01-03,\n"));
+        writeFile("day.csv", "100,2027-01-01,\n");
+        writeFile("stray.csv", "200,2027-01-03,\n");
+        String statement = """
+                LOAD LABEL nightly (DATA INFILE ("DIRECTORY/day.csv") INTO TABLE sales PARTITION (p20270101, p20270102))
+                PROPERTIES ("overwrite" = "true")""";
+
+        assertThat(runJob(statement.replace("\"true\"", "true, 'overwrite_snapshot' = " + emptySnapshot))
+                        .errorMessage())
+                .contains("after snapshot " + emptySnapshot);
+        assertThat(runJob(statement.replace("day.csv", "*.csv")).state()).isEqualTo("CANCELLED");
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("4|15");
+        assertThat(runJob(statement).details().path("RemovedRows").asInt()).isEqualTo(3);
+        cluster.getClient().pushBatch(Push.ofText(database, "sales", "new", "1000,2027-01-01,\n"));
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("3|1108");
+    }
+
+    @Test
+    void cancelsRunningJob() throws IOException {
+        writeFile("a.csv", "1,2027-01-01,\n".repeat(50_000));
+        job.submit("sales", List.of("file://" + directory + "/a.csv"), Map.of(), Map.of("split_size", "20"));
+        cluster.getClient().executeStatement(database, "CANCEL LOAD WHERE LABEL = 'nightly'");
+
+        assertThat(job.fetchStatus().orElseThrow().errorMessage()).isEqualTo("Cancelled by user 'root'");
+        assertThat(cluster.getClient().getLabelState(database, "nightly")).isEqualTo("ABORTED");
+        assertThatThrownBy(() -> cluster.getClient().executeStatement(database, "CANCEL LOAD WHERE LABEL = 'nightly'"))
+                .hasMessageContaining("No running load");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ("DIRECTORY/a.csv", "DIRECTORY/*.json") INTO TABLE sales)                                  | No file matches
+            ("DIRECTORY/a.csv") INTO TABLE sales) PROPERTIES ("skip_line" = "1")                       | skip_line
+            ("DIRECTORY/a.csv") INTO TABLE sales) PROPERTIES ("overwrite" = "true")                    | requires PARTITION
+            ("DIRECTORY/a.csv") INTO TABLE sales, DATA INFILE ("DIRECTORY/a.csv") INTO TABLE returns)  | several tables
+            ("s3://bucket/a.csv") INTO TABLE sales) WITH S3 ("s3.access_key" = "a", "s3.secret_key" = "b") | s3.endpoint
+            """)
+    void refusesInvalidStatementBeforeItStartsJob(String ending, String expectedMessage) throws IOException {
+        writeFile("a.csv", "1,2027-01-01,\n");
+        assertThatThrownBy(() -> runJob("LOAD LABEL nightly (DATA INFILE " + ending))
+                .isInstanceOf(ClientException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThat(job.fetchStatus()).isEmpty();
+    }
+
+    /// A listing has 1,000 objects per page.
+    @Test
+    void loadsPagedListingFromObjectStoreWithoutExposingItsSecret() throws Exception {
+        for (int index = 0; index < 1_001; index++) {
+            writeFile("exports/day/a" + index + ".txt", "");
+        }
+        writeFile("exports/day/sales.csv", "1,2027-01-01,\n".repeat(10_000));
+        String secret = "secret-of-the-test";
+        S3Proxy server = S3Proxy.builder()
+                .blobStore(new FilesystemNio2BlobStore(directory.toString()))
+                .endpoint(URI.create("http://127.0.0.1:0"))
+                .awsAuthentication(AuthenticationType.AWS_V4, "loader", secret)
+                .metricsEnabled(false)
+                .build();
+        server.start();
+        try {
+            Map<String, String> source = new HashMap<>(Map.of(
+                    "s3.endpoint",
+                    "http://127.0.0.1:" + server.getPort(),
+                    "s3.region",
+                    "us-east-1",
+                    "s3.access_key",
+                    "loader",
+                    "s3.secret_key",
+                    "wrong-" + secret,
+                    "use_path_style",
+                    "true"));
+            List<String> patterns = List.of("s3://exports/day/*.csv");
+            assertThatThrownBy(() -> job.submit("sales", patterns, source, Map.of()))
+                    .hasMessageContaining("403")
+                    .hasMessageNotContaining(secret);
+
+            source.put("s3.secret_key", secret);
+            job.submit("sales", patterns, source, Map.of("split_size", "30000"));
+            assertThat(job.waitUntilEnded(_ -> {}).errorMessage()).isEmpty();
+        } finally {
+            server.stop();
+        }
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("10000|10000");
+        assertThat(cluster.queryRows(database, "SHOW LOAD").getFirst()).doesNotContain(secret);
+        for (LocalProcess process : cluster.getLocalCluster().getProcesses()) {
+            assertThat(process.getLogFile()).content().doesNotContain(secret);
+        }
+    }
+
+    private void writeFile(String name, String contents) throws IOException {
+        Files.createDirectories(directory.resolve(name).getParent());
+        Files.writeString(directory.resolve(name), contents);
+    }
+
+    private RemoteFileLoad.Status runJob(String statement) {
+        cluster.getClient().executeStatement(database, statement.replace("DIRECTORY", "file://" + directory));
+        return job.waitUntilEnded(_ -> {});
+    }
+}
