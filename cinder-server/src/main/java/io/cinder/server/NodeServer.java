@@ -104,7 +104,9 @@ public final class NodeServer {
     }
 
     private void startServices() throws IOException {
-        Thread.ofPlatform().name("query-warm-up").daemon().start(engine::warmUp);
+        if (options.warmUp) {
+            Thread.ofPlatform().name("query-warm-up").daemon().start(engine::warmUp);
+        }
         process.haltOnCompletion(storage.getTermination());
         process.callOnEventLoop(storage::start);
         process.callOnStop(storage::stop);

@@ -62,7 +62,11 @@ final class ClusterInitializer {
             MoreFiles.createParentDirectories(files.logFile());
             ClusterFile.writePrivateFile(
                     files.configFile(), formatSettings(process, addRoleSettings(process, sharedSettings)));
-            ClusterFile.writePrivateFile(files.jvmOptionsFile(), JvmOptions.formatArgumentFile(process, options));
+            ClusterFile.writePrivateFile(
+                    files.jvmOptionsFile(), JvmOptions.formatArgumentFile(process, options, directory));
+        }
+        if (options.smallFootprint) {
+            ClassArchive.createArchive(directory);
         }
         // This file marks the directory as initialized, so it comes last.
         new ClusterFile("root", credentials.rootPassword(), processes).writeTo(directory);
@@ -119,6 +123,9 @@ final class ClusterInitializer {
             settings.put(
                     "rack",
                     "rack-" + (1 + (processes.indexOf(process) - options.coordinatorCount) % options.rackCount));
+        }
+        if (options.smallFootprint) {
+            settings.put("warm-up", "false");
         }
         settings.putAll(options.nodeSettings);
         return settings;

@@ -10,6 +10,9 @@ import picocli.CommandLine.Option;
 
 /// The size and settings of a new local cluster. A command declares it as a `@Mixin`; a test assigns its fields.
 public final class ClusterOptions {
+    /// Turns off the optimizing compiler, whose CPU time a short-lived cluster does not recover.
+    public static final String QUICK_COMPILER_FLAG = "-XX:TieredStopAtLevel=1";
+
     @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes. Default: ${DEFAULT-VALUE}.")
     public int nodeCount = 4;
 
@@ -28,6 +31,14 @@ public final class ClusterOptions {
             description =
                     "Directory under which file:// paths of file loads must lie. Default: import in the cluster directory.")
     public @Nullable Path importDirectory;
+
+    /// It fits hundreds of nodes on one machine, and is off because it lowers each node's throughput. See
+    /// journal/scale.md.
+    @Option(
+            names = "--small-footprint",
+            description =
+                    "Give each node a 128 MiB heap, few threads and shared classes, so that hundreds fit on one machine.")
+    public boolean smallFootprint;
 
     @Option(
             names = "--node-heap-mb",

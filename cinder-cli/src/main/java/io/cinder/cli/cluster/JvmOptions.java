@@ -2,14 +2,25 @@ package io.cinder.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /// Chooses the JVM flags of servers that share a machine. The JVM's defaults assume that it has the machine alone.
 final class JvmOptions {
+    /// Fewer threads and less native memory, at the cost of peak speed and longer collection pauses.
+    static final List<String> SMALL_FOOTPRINT_FLAGS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:ActiveProcessorCount=1",
+            ClusterOptions.QUICK_COMPILER_FLAG,
+            "-XX:ReservedCodeCacheSize=32m",
+            "-XX:+UnlockDiagnosticVMOptions",
+            // Mapping the class archive at a random address would give each process a private copy of it.
+            "-XX:ArchiveRelocationMode=0");
+
+    private static final int SMALL_HEAP_MEBIBYTES = 128;
     private static final int MIN_NODE_HEAP_MEBIBYTES = 512;
     private static final int MAX_NODE_HEAP_MEBIBYTES = 8192;
     private static final int MIN_REGION_COUNT = 128;
@@ -18,37 +29,50 @@ final class JvmOptions {
     private JvmOptions() {}
 
     /// Returns the contents of an argument file for the `java` launcher.
-    static String formatArgumentFile(ClusterFile.Entry process, ClusterOptions options) {
-        return Stream.concat(chooseDefaults(process.role(), options).stream(), options.jvmOptions.stream())
-                .map(flag -> flag.replace("{name}", process.name())
-                        .replace("\\", "\\\\")
-                        .replace("\"", "\\\""))
-                .collect(Collectors.joining("\"\n\"", "\"", "\"\n"));
-    }
-
-    private static List<String> chooseDefaults(ProcessRole role, ClusterOptions options) {
-        int heapMebibytes = role == ProcessRole.NODE ? getNodeHeapMebibytes(options) : options.coordinatorHeapMebibytes;
+    static String formatArgumentFile(ClusterFile.Entry process, ClusterOptions options, Path clusterDirectory) {
         List<String> flags = new ArrayList<>(List.of(
-                "-Xmx" + heapMebibytes + "m",
-                "-Xms" + heapMebibytes / 2 + "m",
-                // An array of half a region or more bypasses the young generation, and load buffers have megabytes.
-                "-XX:G1HeapRegionSize="
-                        + Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES)
-                        + "m",
-                "-XX:ParallelGCThreads="
-                        + Math.max(
-                                2,
-                                Runtime.getRuntime().availableProcessors()
-                                        / Math.max(options.nodeCount, options.coordinatorCount)),
                 "-XX:+ExitOnOutOfMemoryError",
                 // The JVM's statistics file is memory-mapped, so its writeback on a busy disk would extend GC pauses.
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        if (role == ProcessRole.NODE) {
+        if (process.role() == ProcessRole.COORDINATOR) {
+            flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
+        } else if (options.smallFootprint) {
+
+            flags.addAll(SMALL_FOOTPRINT_FLAGS);
+            flags.add("-XX:SharedArchiveFile=" + ClassArchive.getPath(clusterDirectory));
+            flags.addAll(formatHeapFlags(Objects.requireNonNullElse(options.nodeHeapMebibytes, SMALL_HEAP_MEBIBYTES)));
+        } else {
+
+            flags.addAll(chooseCollectorFlags(getNodeHeapMebibytes(options), options));
+        }
+        options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
+
+        if (process.role() == ProcessRole.NODE) {
             flags.add("--add-modules=jdk.incubator.vector");
         }
+        return flags.stream().map(JvmOptions::formatLine).collect(Collectors.joining());
+    }
+
+    static String formatLine(String flag) {
+        return '"' + flag.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n";
+    }
+
+    private static List<String> chooseCollectorFlags(int heapMebibytes, ClusterOptions options) {
+        List<String> flags = new ArrayList<>(formatHeapFlags(heapMebibytes));
+        // An array of half a region or more bypasses the young generation, and load buffers have megabytes.
+        int regionMebibytes =
+                Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
+        flags.add("-XX:G1HeapRegionSize=" + regionMebibytes + "m");
+        int processorShare =
+                Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
+        flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));
         return flags;
+    }
+
+    private static List<String> formatHeapFlags(int heapMebibytes) {
+        return List.of("-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes / 2 + "m");
     }
 
     private static int getNodeHeapMebibytes(ClusterOptions options) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -122,6 +123,7 @@ public final class LocalProcess {
                 () -> PortRange.isPortFree(entry.httpPort()));
         var builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djava.io.tmpdir=" + files.temporaryDirectory(),
                 "@" + files.jvmOptionsFile(),
                 MAIN_CLASS,
                 getRole().getCommandName(),
@@ -130,6 +132,9 @@ public final class LocalProcess {
         // The JDK reads only the first 4 KB of another process's command line, which a class path would exceed.
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         try {
+            // A killed JVM leaves the native libraries that it extracted.
+            Directories.deleteTree(files.temporaryDirectory());
+            Files.createDirectories(files.temporaryDirectory());
             Process started = lifetime.startProcess(builder, files.logFile());
             child = started;
             entry = entry.withPid(started.pid());

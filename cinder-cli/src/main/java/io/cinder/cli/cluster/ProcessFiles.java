@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Properties;
 
 /// The files of one process of a local cluster, apart from its data directory.
-record ProcessFiles(Path configFile, Path jvmOptionsFile, Path logFile, Path backupDirectory) {
+record ProcessFiles(Path configFile, Path jvmOptionsFile, Path logFile, Path backupDirectory, Path temporaryDirectory) {
     Map<String, String> readSettings() throws IOException {
         var settings = new Properties();
         settings.load(Reader.of(Files.readString(configFile)));
@@ -21,6 +21,7 @@ record ProcessFiles(Path configFile, Path jvmOptionsFile, Path logFile, Path bac
                 clusterDirectory.resolve("conf", processName + ".properties"),
                 clusterDirectory.resolve("conf", processName + ".jvm-options"),
                 clusterDirectory.resolve("logs", processName + ".log"),
-                clusterDirectory.resolve("backups", processName));
+                clusterDirectory.resolve("backups", processName),
+                clusterDirectory.resolve("tmp", processName));
     }
 }

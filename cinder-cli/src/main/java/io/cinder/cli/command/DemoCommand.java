@@ -38,8 +38,7 @@ public final class DemoCommand extends BaseCommand {
     @Override
     public Integer call() throws IOException {
         var options = new ClusterOptions();
-        // The demo ends before the optimizing compiler would repay its CPU time.
-        options.jvmOptions.add("-XX:TieredStopAtLevel=1");
+        options.jvmOptions.add(ClusterOptions.QUICK_COMPILER_FLAG);
         getOutput()
                 .printf(
                         "Starting %d coordinators and %d nodes as separate processes...%n",

@@ -24,6 +24,9 @@ public final class Traffic implements AutoCloseable {
 
     private static final int MIN_GENERATED_BYTES_PER_MILLI = 200_000;
 
+    /// Dashboards connect to a few nodes, however large the cluster is.
+    private static final int MAX_QUERY_NODE_COUNT = 8;
+
     private final SalesTable table;
     private final Config config;
     private final TaskGroup streams = new TaskGroup();
@@ -37,7 +40,7 @@ public final class Traffic implements AutoCloseable {
     public record Config(List<Integer> nodeIndexes, double duplicateRatio, Duration requestTimeout) {}
 
     private interface ScheduledRequest {
-        void sendAt(long scheduledNanos, int nodeIndex);
+        void sendAt(long scheduledNanos, long sequenceNumber);
     }
 
     public Traffic(SalesTable table, Config config) {
@@ -66,8 +69,8 @@ public final class Traffic implements AutoCloseable {
                 pushesPerSecond,
                 maxPushCount,
                 maxInFlightCount,
-                (scheduledNanos, nodeIndex) ->
-                        sendPush(table.prepareNextPush(), scheduledNanos + leadTime.toNanos(), nodeIndex)));
+                (scheduledNanos, sequenceNumber) -> sendPush(
+                        table.prepareNextPush(), scheduledNanos + leadTime.toNanos(), selectNode(sequenceNumber))));
     }
 
     public void startQueries(double queriesPerSecond) {
@@ -76,7 +79,8 @@ public final class Traffic implements AutoCloseable {
 
     public void startQueries(double queriesPerSecond, OptionalInt replicaNumber) {
         streams.startTask(() ->
-                runSchedule(queriesPerSecond, Long.MAX_VALUE, MAX_IN_FLIGHT_COUNT, (scheduledNanos, nodeIndex) -> {
+                runSchedule(queriesPerSecond, Long.MAX_VALUE, MAX_IN_FLIGHT_COUNT, (scheduledNanos, sequenceNumber) -> {
+                    int nodeIndex = selectNode(sequenceNumber % MAX_QUERY_NODE_COUNT);
                     DashboardQuery query = DashboardQuery.drawQuery(ThreadLocalRandom.current());
                     RawResponse response = table.sendQuery(query, nodeIndex, replicaNumber, config.requestTimeout());
                     querySamples.add(new RequestSample(
@@ -138,10 +142,10 @@ public final class Traffic implements AutoCloseable {
                     return;
                 }
                 permits.acquireUninterruptibly();
-                int nodeIndex = selectNode(index);
+                long sequenceNumber = index;
                 requests.startTask(() -> {
                     try {
-                        request.sendAt(scheduledNanos, nodeIndex);
+                        request.sendAt(scheduledNanos, sequenceNumber);
                     } finally {
                         permits.release();
                     }

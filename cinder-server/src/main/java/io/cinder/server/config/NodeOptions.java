@@ -39,6 +39,13 @@ public final class NodeOptions extends ServerOptions {
             description = "How long running HTTP requests may continue after SIGTERM.")
     public int drainTimeoutSeconds = 20;
 
+    @Option(
+            names = "--warm-up",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            description = "Load the SQL planner at start instead of at the first query. Default: ${DEFAULT-VALUE}.")
+    public boolean warmUp = true;
+
     @Override
     public int getHttpPort() {
         return httpPort;

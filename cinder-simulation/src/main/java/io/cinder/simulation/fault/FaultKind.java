@@ -22,5 +22,7 @@ enum FaultKind {
     FULL_DISK,
     DISK_ERRORS,
     BIT_FLIP,
-    CLOCK_JUMP
+    CLOCK_JUMP,
+    /// A node is emptied, and rebalancing fills it again after the cancellation, as it does an added node.
+    DECOMMISSION
 }

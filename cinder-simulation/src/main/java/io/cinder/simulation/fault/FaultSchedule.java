@@ -1,6 +1,8 @@
 package io.cinder.simulation.fault;
 
 import io.cinder.core.runtime.Cancellable;
+import io.cinder.protocol.membership.NodeMembership;
+import io.cinder.protocol.membership.SetNodeMembership;
 import io.cinder.protocol.transport.Address;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedCoordinator;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -95,7 +98,7 @@ public final class FaultSchedule {
         if (kind == FaultKind.OLD_DISK || kind == FaultKind.EMPTY_DISK || kind == FaultKind.BIT_FLIP) {
             return cluster.drawElement(unreliableServers);
         }
-        if (random.nextInt(3) > 0) {
+        if (kind == FaultKind.DECOMMISSION || random.nextInt(3) > 0) {
             return cluster.drawElement(cluster.getNodes());
         }
         List<SimulatedCoordinator> leaders = cluster.getCoordinators().stream()
@@ -136,11 +139,24 @@ public final class FaultSchedule {
                 process.getDisk().wipe();
                 yield server::startIfStopped;
             }
+            case DECOMMISSION -> {
+                setMembership(server, NodeMembership.DECOMMISSIONING);
+                yield () -> setMembership(server, NodeMembership.ACTIVE);
+            }
             case FULL_DISK -> fillDisk(process.getDisk());
             case DISK_ERRORS -> raiseProbability(process.getDisk()::setErrorProbability, 0.3);
             case BIT_FLIP -> () -> flipBit(process);
             case CLOCK_JUMP -> () -> process.jumpWallClock(Duration.ofHours(random.nextInt(-10_000, 10_000)));
         };
+    }
+
+    /// The request may be refused or lost; the promises hold either way.
+    private void setMembership(SimulatedServer node, NodeMembership membership) {
+        var request = new SetNodeMembership(
+                new UUID(random.nextLong(), random.nextLong()),
+                List.of(node.getProcess().getName()),
+                membership);
+        var _ = cluster.getCoordinatorClient().call(request, Duration.ofMillis(MAX_FAULT_MILLIS));
     }
 
     private Runnable raiseProbability(DoubleConsumer setter, double maxProbability) {

@@ -44,8 +44,8 @@ public final class TestCluster implements Closeable {
         var options = new ClusterOptions();
         options.nodeHeapMebibytes = 512;
         options.coordinatorHeapMebibytes = 256;
-        // Tests are too short to repay the optimizing compiler's CPU time.
-        options.jvmOptions.add("-XX:TieredStopAtLevel=1");
+        options.jvmOptions.add(ClusterOptions.QUICK_COMPILER_FLAG);
+        options.nodeSettings.put("warm-up", "false");
         customizer.accept(options);
         try {
             TemporaryCluster temporary = TemporaryCluster.start(options);
@@ -66,7 +66,7 @@ public final class TestCluster implements Closeable {
         return getLocalCluster().getNodes();
     }
 
-    /// Returns a client that retries, and fails over between all nodes.
+    /// Returns a client that retries, and fails over between the initial nodes.
     public CinderClient getClient() {
         return client;
     }

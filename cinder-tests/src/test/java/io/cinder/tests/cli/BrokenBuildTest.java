@@ -1,0 +1,45 @@
+package io.cinder.tests.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.Directories;
+import io.cinder.simulation.defect.Defect;
+import io.cinder.simulation.defect.DefectAgent;
+import io.cinder.tests.harness.CommandOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Shows that `cinder verify` detects servers with a deliberate defect.
+@EnabledIfEnvironmentVariable(named = "CI", matches = "true", disabledReason = "Takes minutes; set CI=true to run it")
+class BrokenBuildTest {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            NO_LABEL_CHECK,                pause,         ONCE
+            COMMIT_ON_ONE_ACKNOWLEDGEMENT, lose-minority, DURABLE|NO_STALL
+            READ_ACROSS_GAP,               lose-minority, ATOMIC|VISIBLE|NO_GAP
+            """)
+    void verifierReportsViolatedPromise(Defect defect, String fault, String expectedPromises, @TempDir Path directory)
+            throws IOException {
+        CommandOutput output = CommandOutput.runCinder(
+                "verify",
+                "--faults=" + fault,
+                "--duration=0",
+                "--seed=1",
+                "--node-heap-mb=512",
+                "--node-setting=warm-up=false",
+                "--jvm-option=" + ClusterOptions.QUICK_COMPILER_FLAG,
+                "--jvm-option=" + DefectAgent.createJvmOption(defect, directory));
+        Pattern.compile("are kept in (.+)")
+                .matcher(output.text())
+                .results()
+                .forEach(kept -> Directories.deleteTree(Path.of(kept.group(1))));
+        assertThat(output.text()).containsPattern("FAILED: .*(" + expectedPromises + ")");
+        assertThat(output.exitCode()).isOne();
+    }
+}

@@ -1,0 +1,70 @@
+package io.cinder.tests.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.support.JsonText;
+import io.cinder.tests.harness.CommandOutput;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Short runs of the commands that start their own cluster.
+class WorkloadCommandsTest {
+    private static final String QUICK_COMPILER = "--jvm-option=" + ClusterOptions.QUICK_COMPILER_FLAG;
+
+    @Test
+    void demoEndsWithMatchingTotals() {
+        CommandOutput output = CommandOutput.runCinder("demo");
+        assertThat(output.text()).contains("The totals match");
+        assertThat(output.exitCode()).isZero();
+    }
+
+    @Test
+    void historyKeepsAllPromisesWhenAllProcessesAreKilled(@TempDir Path directory) {
+        Path history = directory.resolve("history.jsonl");
+        assertThat(CommandOutput.runCinder(
+                                "verify",
+                                "--faults=kill-all",
+                                "--duration=0",
+                                "--seed=1",
+                                "--history=" + history,
+                                QUICK_COMPILER)
+                        .text())
+                .contains("PASSED");
+        assertThat(CommandOutput.runCinder("verify", "--check=" + history).exitCode())
+                .isZero();
+    }
+
+    @Test
+    void benchmarkEndsWithOneLineOfJson() {
+        CommandOutput output = CommandOutput.runCinder(
+                "bench",
+                "--nodes=1",
+                "--coordinators=1",
+                "--warmup=0",
+                "--format=json",
+                "--batch-size=100KB",
+                "--total-size=2MB",
+                "--seed=1",
+                QUICK_COMPILER);
+        assertThat(output.exitCode()).as(output.text()).isZero();
+        JsonNode figures = JsonText.parseValue(output.text().lines().toList().getLast(), JsonNode.class);
+        assertThat(figures.get("loadCount").asInt()).isEqualTo(20);
+        assertThat(figures.get("wrongAnswerCount").asInt()).isZero();
+        assertThat(List.of(
+                        "loadsPerSecond",
+                        "mbPerSecond",
+                        "mbPerCpuSecond",
+                        "pushP50Ms",
+                        "pushP99Ms",
+                        "pushMaxMs",
+                        "queryP99Ms",
+                        "storedMbPerCopy",
+                        "settled"))
+                .allSatisfy(name ->
+                        assertThat(figures.path(name).asDouble()).as(name).isPositive());
+    }
+}
