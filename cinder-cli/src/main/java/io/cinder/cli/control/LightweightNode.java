@@ -52,7 +52,11 @@ final class LightweightNode implements PublishSubscriber.Applier {
     }
 
     static CompletableFuture<LightweightNode> start(
-            Environment environment, Transport transport, List<Address> coordinatorAddresses, String name) {
+            Environment environment,
+            Transport transport,
+            List<Address> coordinatorAddresses,
+            String name,
+            int nodeCount) {
         var rpc = new TransportRpc(environment.scheduler(), transport, environment.random());
         var coordinator = new RetryingCoordinatorClient(environment, rpc, coordinatorAddresses);
         var metadata = new CachingMetadataClient(environment.scheduler(), coordinator);
@@ -65,7 +69,7 @@ final class LightweightNode implements PublishSubscriber.Applier {
                         coordinator,
                         metadata,
                         response.cluster().epoch()))
-                .thenCompose(context -> new LightweightNode(context).subscribeToPublishes());
+                .thenCompose(context -> new LightweightNode(context).subscribeToPublishes(nodeCount));
     }
 
     Scheduler getScheduler() {
@@ -130,8 +134,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
         // There are no segments to bind.
     }
 
-    private CompletableFuture<LightweightNode> subscribeToPublishes() {
-        var subscriber = new PublishSubscriber(context, this);
+    private CompletableFuture<LightweightNode> subscribeToPublishes(int nodeCount) {
+        var subscriber = new PublishSubscriber(context, this, () -> nodeCount);
         // Real nodes start at different times, so their heartbeats are not aligned.
         getScheduler()
                 .schedule(

@@ -60,7 +60,8 @@ public final class NodeFleet implements Closeable {
                     scheduler, new PooledWorkers(scheduler, 1), disk, InstantSource.system(), new SplittableRandom());
             String name = "node-" + (starts.size() + 1);
             starts.add(Futures.callOnEventLoop(
-                    scheduler, () -> LightweightNode.start(environment, transport, coordinatorAddresses, name)));
+                    scheduler,
+                    () -> LightweightNode.start(environment, transport, coordinatorAddresses, name, nodeCount)));
         }
         starts.forEach(start -> nodes.add(start.join()));
     }

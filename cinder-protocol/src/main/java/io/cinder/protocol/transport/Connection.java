@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /// One socket between two processes: the [Handshake], then frames in both directions. Runs on the event loop.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -115,11 +117,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         if (state != State.CLOSED) {
-            LOG.warn(
-                    "Closing the connection with {} in state={}: {}",
-                    context.channel().remoteAddress(),
-                    state,
-                    failure.toString());
+            // A peer that stops resets its connections, which the layers above report once.
+            boolean peerStopped =
+                    state == State.OPEN && failure instanceof IOException && !(failure instanceof ProtocolException);
+            LOG.atLevel(peerStopped ? Level.DEBUG : Level.WARN)
+                    .log(
+                            "Closing the connection with {} in state={}: {}",
+                            context.channel().remoteAddress(),
+                            state,
+                            failure.toString());
             close();
         }
     }

@@ -1,5 +1,6 @@
 package io.cinder.storage.publish;
 
+import com.google.common.collect.Comparators;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,10 @@ import org.slf4j.LoggerFactory;
 public final class PublishSubscriber {
     private static final Logger LOG = LoggerFactory.getLogger(PublishSubscriber.class);
     /// Batches events when nothing waits for them. A waiting read skips the delay.
-    private static final Duration ROUND_DELAY = Duration.ofMillis(10);
+    private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(10);
+
+    /// Keeps all nodes together within 4,000 rounds a second, because each costs a coordinator two system calls.
+    private static final Duration ROUND_DELAY_PER_NODE = Duration.ofNanos(250_000);
     /// So many prepares also end the delay, because a larger batch would add a burst of segments to a hot replica.
     private static final int MAX_PREPARES_PER_ROUND = 16;
 
@@ -41,6 +46,7 @@ public final class PublishSubscriber {
     private final NodeContext context;
     private final Scheduler scheduler;
     private final Applier applier;
+    private final IntSupplier nodeCount;
     private final CompletableFuture<Void> firstSynchronization = new CompletableFuture<>();
     /// The coordinators with an unanswered poll in the current round.
     private final Set<Address> polledCoordinators = new HashSet<>();
@@ -69,10 +75,14 @@ public final class PublishSubscriber {
     }
 
     public PublishSubscriber(NodeContext context, LocalStorage storage) {
-        this(context, new PublishApplier(context.incarnation().nodeId(), storage));
+        this(
+                context,
+                new PublishApplier(context.incarnation().nodeId(), storage),
+                () -> context.metadata().getCachedNodes().size());
     }
 
-    public PublishSubscriber(NodeContext context, Applier applier) {
+    public PublishSubscriber(NodeContext context, Applier applier, IntSupplier nodeCount) {
+        this.nodeCount = nodeCount;
         this.context = context;
         this.scheduler = context.environment().scheduler();
         this.applier = applier;
@@ -190,7 +200,11 @@ public final class PublishSubscriber {
         appliedIndex = response.throughIndex();
         preferredCoordinator = source;
         timer = scheduler.schedule(
-                roundPrepareCount < MAX_PREPARES_PER_ROUND ? ROUND_DELAY : Duration.ZERO, this::startRound);
+                roundPrepareCount < MAX_PREPARES_PER_ROUND ? getRoundDelay() : Duration.ZERO, this::startRound);
+    }
+
+    private Duration getRoundDelay() {
+        return Comparators.max(MIN_ROUND_DELAY, ROUND_DELAY_PER_NODE.multipliedBy(nodeCount.getAsInt()));
     }
 
     /// Runs a callback only if the phase has not changed meanwhile.
