@@ -30,6 +30,9 @@ import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.coordinator.transaction.TransactionHistory;
 import io.cinder.coordinator.transaction.TransactionReader;
 import io.cinder.coordinator.transaction.TransactionReaper;
+import io.cinder.coordinator.transaction.TransactionStatusReader;
+import io.cinder.coordinator.transaction.TwoPhaseCommands;
+import io.cinder.coordinator.transaction.TwoPhaseConflicts;
 import io.cinder.coordinator.user.UserRegistry;
 import io.cinder.protocol.transaction.CommitTransaction;
 
@@ -48,6 +51,7 @@ record ClusterState(
         TransactionHistory history,
         RoutineLoadJobs routineLoads,
         TransactionReaper reaper,
+        TwoPhaseConflicts conflicts,
         TabletRemover tabletRemover,
         FileLoadJobs fileLoads) {
 
@@ -67,6 +71,7 @@ record ClusterState(
         var history = new TransactionHistory(store, handlers, transactions);
         var allocator = new PartitionAllocator(nodes, tablets, feed);
         var reaper = new TransactionReaper(nodes, transactions);
+        var conflicts = new TwoPhaseConflicts(transactions, tablets);
         var tabletRemover = new TabletRemover(handlers, tablets, feed);
 
         var committer = new TransactionCommitter(
@@ -74,12 +79,14 @@ record ClusterState(
         committer.addCondition(new LayoutCondition(catalog, tablets));
         handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
 
-        new CatalogCommands(catalog, tablets, allocator).registerHandlers(handlers);
+        new CatalogCommands(catalog, tablets, allocator, conflicts).registerHandlers(handlers);
         var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions);
         transactionCommands.registerHandlers(handlers);
+        var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
+        new TwoPhaseCommands(nodes, transactionCommands, statuses).registerHandlers(handlers);
         var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets);
         reaper.addLoaderExemption(fileLoads::isRunning);
-        new FileLoadCommands(store, catalog, allocator, transactionCommands, committer, fileLoads)
+        new FileLoadCommands(store, catalog, allocator, transactionCommands, committer, fileLoads, conflicts)
                 .registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
@@ -104,6 +111,7 @@ record ClusterState(
                 history,
                 routineLoads,
                 reaper,
+                conflicts,
                 tabletRemover,
                 fileLoads);
     }

@@ -15,6 +15,7 @@ import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
 import io.cinder.coordinator.replication.DeadReplicaReplacer;
 import io.cinder.coordinator.replication.MoveSupervisor;
+import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
@@ -36,6 +37,7 @@ final class LeaderTerm {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
     private final Environment environment;
+    private final Rpc rpc;
     private final CoordinatorConfig config;
     private final ClusterState state;
     private final CommandBatcher batcher;
@@ -46,6 +48,7 @@ final class LeaderTerm {
 
     LeaderTerm(Environment environment, Rpc rpc, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
         this.environment = environment;
+        this.rpc = rpc;
         this.config = config;
         this.state = state;
         this.batcher = new CommandBatcher(environment, log, state.processor());
@@ -56,12 +59,16 @@ final class LeaderTerm {
     }
 
     void startTasks() {
+        var preparedParts = new PreparedPartRepairer(
+                environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions());
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
                 state.reaper(),
+                preparedParts,
                 fileLoadScheduler,
-                new PartitionExpirer(environment, state.catalog(), state.fileLoads()::isLoadingTable),
+                new PartitionExpirer(
+                        environment, state.catalog(), state.fileLoads()::isLoadingTable, state.conflicts()),
                 new BindingReleaser(state.bindingRecords(), state.tablets(), heartbeats),
                 new DeadReplicaReplacer(
                         state.nodes(),
@@ -74,7 +81,8 @@ final class LeaderTerm {
                         state.tablets(),
                         config.nodeTimeout(),
                         config.maxIncomingReplicasPerNode()),
-                new MoveSupervisor(state.nodes(), state.tablets(), heartbeats, config.tabletRemovalDelay()),
+                new MoveSupervisor(
+                        state.nodes(), state.tablets(), heartbeats, preparedParts, config.tabletRemovalDelay()),
                 routineTasks::runPass,
                 new LabelSweeper(state.labels(), environment.random()),
                 nowMillis -> state.tabletRemover()

@@ -8,7 +8,7 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.ReadNodeAssignments;
-import io.cinder.protocol.transport.Address;
+import io.cinder.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ final class ScriptedNode {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
     final Map<TabletId, Long> gaps = new TreeMap<>();
+    final SimulatedProcess process;
     NodeIncarnation incarnation;
     RegisterNode registration;
     ClusterIdentity cluster;
@@ -33,6 +34,7 @@ final class ScriptedNode {
     ScriptedNode(CoordinatorFixture fixture, String name) {
         this.fixture = fixture;
         this.name = name;
+        this.process = fixture.simulation.addProcess(name);
         restart();
         sendHeartbeats();
     }
@@ -42,7 +44,7 @@ final class ScriptedNode {
     }
 
     void restart() {
-        registration = new RegisterNode(fixture.createRequestId(), cluster, name, new Address(name, 1), 2, name);
+        registration = new RegisterNode(fixture.createRequestId(), cluster, name, process.getAddress(), 2, name);
         RegisterNode.Response response = fixture.call(registration);
         incarnation = response.incarnation();
         cluster = response.cluster();

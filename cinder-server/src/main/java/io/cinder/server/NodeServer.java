@@ -25,7 +25,12 @@ import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
 import io.cinder.server.insert.InsertExecutor;
 import io.cinder.server.mysql.MysqlServer;
+import io.cinder.server.push.DiscoveryRoutes;
+import io.cinder.server.push.DorisTransactionRoutes;
+import io.cinder.server.push.HttpPushes;
 import io.cinder.server.push.PushRoutes;
+import io.cinder.server.push.StarRocksTransactionRoutes;
+import io.cinder.server.push.TransactionGateway;
 import io.cinder.server.routine.RoutineLoadExecutor;
 import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
@@ -162,10 +167,15 @@ public final class NodeServer {
     private void registerRoutes(Router router, StatementService statements) {
         RejectedRowLog rejectedRows = process.createOnEventLoop(() -> new RejectedRowLog(node));
         rejectedRows.registerRoutes(router);
-        new PushRoutes(pushes, rejectedRows).registerRoutes(router);
         ConsoleRoutes.registerRoutes(router);
         process.createOnEventLoop(() -> new PushStatistics(node, process.registry))
                 .registerRoutes(router);
+        var httpPushes = new HttpPushes(pushes, rejectedRows);
+        var transactions = new TransactionGateway(loader);
+        new PushRoutes(httpPushes).registerRoutes(router);
+        new DorisTransactionRoutes(transactions).registerRoutes(router);
+        new StarRocksTransactionRoutes(transactions, httpPushes).registerRoutes(router);
+        new DiscoveryRoutes(node.metadata()).registerRoutes(router);
         new SqlRoutes(statements).registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);
     }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /// All partitions and tablets, with their placement indexed by node. Confined to the event loop.
 ///
@@ -32,6 +33,7 @@ public final class TabletDirectory {
     private final StateStore store;
     private final CatalogState catalog;
     private final TabletVersions versions;
+    private final List<Consumer<PartitionState>> dropListeners = new ArrayList<>();
     private final StoredMap<PartitionState.Stored> storedPartitions;
     private final StoredMap<TabletPlacement> storedPlacements;
     private final StoredCounter partitionIds;
@@ -64,6 +66,11 @@ public final class TabletDirectory {
     /// Returns the tablets of which the node has a replica in any role.
     public Set<TabletState> getNodeTablets(NodeId nodeId) {
         return Collections.unmodifiableSet(tabletsByNode.get(nodeId));
+    }
+
+    /// Adds a listener that runs within the command that drops or replaces a partition, and may change state.
+    public void addDropListener(Consumer<PartitionState> listener) {
+        dropListeners.add(listener);
     }
 
     public int getReplicaCount() {
@@ -119,6 +126,7 @@ public final class TabletDirectory {
 
     /// Takes a partition out of its table. Its tablets stay until [#deletePartition].
     public void dropPartition(PartitionState partition) {
+        dropListeners.forEach(listener -> listener.accept(partition));
         TableState table = partition.getTable();
         updatePartition(partition, partition.getStored().markDropped(store.getLogTimeMillis()));
         table.removePartition(partition);

@@ -49,9 +49,7 @@ public final class TabletState {
                 getId(),
                 getTableDescriptor().id(),
                 getVersion(),
-                placement.getHolders().stream()
-                        .map(TabletPlacement.Holder::nodeId)
-                        .toList());
+                placement.getHolderNodeIds());
     }
 
     public int getBucketIndex() {

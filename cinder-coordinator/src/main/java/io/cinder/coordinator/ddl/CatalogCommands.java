@@ -6,6 +6,7 @@ import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.coordinator.transaction.TwoPhaseConflicts;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -36,11 +37,14 @@ public final class CatalogCommands {
     private final CatalogState catalog;
     private final TabletDirectory tablets;
     private final PartitionAllocator allocator;
+    private final TwoPhaseConflicts conflicts;
 
-    public CatalogCommands(CatalogState catalog, TabletDirectory tablets, PartitionAllocator allocator) {
+    public CatalogCommands(
+            CatalogState catalog, TabletDirectory tablets, PartitionAllocator allocator, TwoPhaseConflicts conflicts) {
         this.catalog = catalog;
         this.tablets = tablets;
         this.allocator = allocator;
+        this.conflicts = conflicts;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
@@ -54,6 +58,9 @@ public final class CatalogCommands {
                 ExpirePartition.class,
                 command -> catalog.findTable(command.tableId())
                         .flatMap(table -> table.findPartition(command.partitionKey()))
+                        .filter(partition -> conflicts
+                                .findPreparedConflict(List.of(partition))
+                                .isEmpty())
                         .ifPresent(tablets::dropPartition));
     }
 
@@ -76,6 +83,7 @@ public final class CatalogCommands {
         List<TableState> tables = catalog.streamTables()
                 .filter(table -> table.getDescriptor().databaseId().equals(databaseId))
                 .toList();
+        conflicts.releaseTables(tables, command.force());
         tables.forEach(tablets::dropTable);
         catalog.removeDatabase(databaseId);
     }
@@ -102,7 +110,9 @@ public final class CatalogCommands {
     private void dropTable(DropTable command) {
         if (!command.ifExists()
                 || findTable(command.databaseName(), command.tableName()).isPresent()) {
-            tablets.dropTable(getTable(command.databaseName(), command.tableName()));
+            TableState table = getTable(command.databaseName(), command.tableName());
+            conflicts.releaseTables(List.of(table), command.force());
+            tablets.dropTable(table);
         }
     }
 
@@ -115,6 +125,7 @@ public final class CatalogCommands {
                         .map(key -> getPartition(table, key))
                         .toList();
         allocator.checkCapacity(table.getDescriptor().definition(), partitions.size());
+        conflicts.checkPartitionsDroppable(partitions, command.force());
         for (PartitionState partition : partitions) {
             tablets.dropPartition(partition);
             allocator.createPartition(table, partition.getKey());
@@ -130,7 +141,9 @@ public final class CatalogCommands {
                             .formatted(command.databaseName(), command.tableName()));
         }
         if (!command.ifExists() || table.findPartition(command.partitionKey()).isPresent()) {
-            tablets.dropPartition(getPartition(table, command.partitionKey()));
+            PartitionState partition = getPartition(table, command.partitionKey());
+            conflicts.checkPartitionsDroppable(List.of(partition), command.force());
+            tablets.dropPartition(partition);
         }
     }
 

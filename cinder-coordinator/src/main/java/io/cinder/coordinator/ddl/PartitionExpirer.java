@@ -7,6 +7,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.transaction.TwoPhaseConflicts;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.schema.PartitionUnit;
@@ -35,14 +36,20 @@ public final class PartitionExpirer implements LeaderTask {
     private final Environment environment;
     private final CatalogState catalog;
     private final Predicate<TableId> hasFileLoad;
+    private final TwoPhaseConflicts conflicts;
     private long nextCheckMillis;
 
     /// @param hasFileLoad such a table is skipped, because a job with old rows would keep creating their
     ///     partition again
-    public PartitionExpirer(Environment environment, CatalogState catalog, Predicate<TableId> hasFileLoad) {
+    public PartitionExpirer(
+            Environment environment,
+            CatalogState catalog,
+            Predicate<TableId> hasFileLoad,
+            TwoPhaseConflicts conflicts) {
         this.environment = environment;
         this.catalog = catalog;
         this.hasFileLoad = hasFileLoad;
+        this.conflicts = conflicts;
     }
 
     @Override
@@ -57,6 +64,8 @@ public final class PartitionExpirer implements LeaderTask {
                                 .filter(_ -> !hasFileLoad.test(table.getId()))
                                 .stream()
                                 .flatMap(ttl -> findExpiredPartitions(table, ttl)))
+                .filter(partition ->
+                        conflicts.findPreparedConflict(List.of(partition)).isEmpty())
                 .limit(MAX_DROPS_PER_PASS)
                 .<Command<?>>map(partition ->
                         new CatalogCommands.ExpirePartition(partition.getTable().getId(), partition.getKey()))

@@ -1,12 +1,14 @@
 package io.cinder.coordinator.fileload;
 
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.transaction.TransactionCommands;
 import io.cinder.coordinator.transaction.TransactionCommitter;
+import io.cinder.coordinator.transaction.TwoPhaseConflicts;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -25,6 +27,7 @@ import io.cinder.protocol.transaction.CreatePartitions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /// Applies the commands of a job: its submission, each completed split, its partitions and its commit.
 public final class FileLoadCommands {
@@ -55,6 +58,7 @@ public final class FileLoadCommands {
     private final TransactionCommands transactionCommands;
     private final TransactionCommitter committer;
     private final FileLoadJobs jobs;
+    private final TwoPhaseConflicts conflicts;
 
     public FileLoadCommands(
             StateStore store,
@@ -62,13 +66,15 @@ public final class FileLoadCommands {
             PartitionAllocator allocator,
             TransactionCommands transactionCommands,
             TransactionCommitter committer,
-            FileLoadJobs jobs) {
+            FileLoadJobs jobs,
+            TwoPhaseConflicts conflicts) {
         this.store = store;
         this.catalog = catalog;
         this.allocator = allocator;
         this.transactionCommands = transactionCommands;
         this.committer = committer;
         this.jobs = jobs;
+        this.conflicts = conflicts;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
@@ -84,8 +90,8 @@ public final class FileLoadCommands {
                 command -> jobs.findJob(command.commit().transactionId())
                         .filter(job -> job.getRevision() == command.revision())
                         .ifPresent(_ -> committer.commitTransaction(command.commit())));
-        committer.addCondition(
-                (transaction, _) -> jobs.findJob(transaction.id()).flatMap(job -> findOverwriteConflict(catalog, job)));
+        committer.addCondition((transaction, _) -> jobs.findJob(transaction.id())
+                .flatMap(job -> findOverwriteConflict(catalog, job).or(() -> findPreparedConflict(job))));
     }
 
     /// Returns why an overwrite would discard rows that its client has not seen.
@@ -97,13 +103,26 @@ public final class FileLoadCommands {
         long snapshot = overwrite.unchangedSinceIndex() == 0
                 ? job.getDefinition().submission().logIndex()
                 : overwrite.unchangedSinceIndex();
-        return catalog.findTable(job.getDefinition().table().id()).stream()
-                .flatMap(table -> overwrite.partitionKeys().stream().flatMap(key -> table.findPartition(key).stream()))
+        return streamOverwrittenPartitions(catalog, job, overwrite)
                 .filter(partition -> partition.getLastCommitIndex() > snapshot)
                 .findFirst()
                 .map(partition ->
                         "A partition to overwrite received a commit at snapshot %d, after snapshot %d; set overwrite_force=true to discard those rows too"
                                 .formatted(partition.getLastCommitIndex(), snapshot));
+    }
+
+    private Optional<String> findPreparedConflict(FileLoadJob job) {
+        return Optional.ofNullable(job.getSpec().overwrite())
+                .filter(overwrite -> overwrite.unchangedSinceIndex() != Long.MAX_VALUE)
+                .flatMap(overwrite -> conflicts.findPreparedConflict(
+                        streamOverwrittenPartitions(catalog, job, overwrite).toList()))
+                .map(conflict -> conflict + "; set overwrite_force=true to discard its rows");
+    }
+
+    private static Stream<PartitionState> streamOverwrittenPartitions(
+            CatalogState catalog, FileLoadJob job, FileLoadSpec.Overwrite overwrite) {
+        return catalog.findTable(job.getDefinition().table().id()).stream()
+                .flatMap(table -> overwrite.partitionKeys().stream().flatMap(key -> table.findPartition(key).stream()));
     }
 
     private void submitJob(SubmitFileLoad command) {

@@ -54,6 +54,10 @@ public record TabletPlacement(
         return current.stream().map(Holder::nodeId).toList();
     }
 
+    public List<NodeId> getHolderNodeIds() {
+        return getHolders().stream().map(Holder::nodeId).toList();
+    }
+
     public boolean isMoving() {
         return incoming != null || !outgoing.isEmpty();
     }

@@ -20,14 +20,20 @@ public final class MoveSupervisor implements LeaderTask {
     private final NodeRegistry nodes;
     private final TabletDirectory tablets;
     private final HeartbeatTracker heartbeats;
+    private final PreparedPartRepairer preparedParts;
     private final Duration removalDelay;
 
     /// @param removalDelay how long a replaced replica stays for the queries that were routed to it
     public MoveSupervisor(
-            NodeRegistry nodes, TabletDirectory tablets, HeartbeatTracker heartbeats, Duration removalDelay) {
+            NodeRegistry nodes,
+            TabletDirectory tablets,
+            HeartbeatTracker heartbeats,
+            PreparedPartRepairer preparedParts,
+            Duration removalDelay) {
         this.nodes = nodes;
         this.tablets = tablets;
         this.heartbeats = heartbeats;
+        this.preparedParts = preparedParts;
         this.removalDelay = removalDelay;
     }
 
@@ -72,6 +78,7 @@ public final class MoveSupervisor implements LeaderTask {
             TabletPlacement placement, TabletPlacement.Holder holder, TabletPlacement.Transition through) {
         long logIndex = Math.max(through.logIndex(), holder.assignmentIndex());
         return nodes.getNode(holder.nodeId()).isAlive()
-                && heartbeats.holdsVersions(holder.nodeId(), placement.tabletId(), through.version(), logIndex);
+                && heartbeats.holdsVersions(holder.nodeId(), placement.tabletId(), through.version(), logIndex)
+                && preparedParts.holdsParts(holder.nodeId(), placement.tabletId(), through.logIndex());
     }
 }

@@ -1,17 +1,75 @@
 package io.cinder.coordinator.transaction;
 
 import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.twophase.TwoPhaseState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// A transaction that has begun and is neither committed nor aborted.
+///
+/// @param twoPhase null unless the client commits the transaction itself
 public record OpenTransaction(
         TransactionId id,
         DatabaseId databaseId,
         BeginTransaction request,
         long beginEpochMillis,
-        long deadlineLogTimeMillis) {
+        long deadlineLogTimeMillis,
+        @Nullable TwoPhase twoPhase) {
+    /// @param idleTimeout how long `state` may last without a running write; once prepared, it is the only timeout
+    /// @param changeIndex the log index at which `state` was set
+    public record TwoPhase(
+            TwoPhaseState state, @Nullable Duration idleTimeout, long changeIndex, long changeLogTimeMillis) {}
+
+    public boolean isPrepared() {
+        return twoPhase != null && twoPhase.state().prepared();
+    }
+
+    /// Returns the parts that the log has recorded before the commit, which only a two-phase transaction has.
+    public List<TabletManifest> getRecordedManifests() {
+        return twoPhase == null ? List.of() : twoPhase.state().commit().tablets();
+    }
+
+    /// Returns the node without which the transaction cannot continue. An idle two-phase transaction has none.
+    Optional<NodeId> findLoaderNodeId() {
+        return twoPhase == null
+                ? Optional.of(request.loader().nodeId())
+                : Optional.ofNullable(twoPhase.state().writer())
+                        .map(writer -> writer.loader().nodeId());
+    }
+
+    /// Describes the timeout that has expired at `logTimeMillis`, if one has.
+    Optional<String> findExpiredTimeout(long logTimeMillis) {
+        if (twoPhase != null
+                && twoPhase.state().writer() == null
+                && twoPhase.idleTimeout() != null
+                && logTimeMillis - twoPhase.changeLogTimeMillis()
+                        >= twoPhase.idleTimeout().toMillis()) {
+            return Optional.of("The client did not continue the transaction within %s=%d seconds"
+                    .formatted(
+                            isPrepared() ? "prepared_timeout" : "idle_transaction_timeout",
+                            twoPhase.idleTimeout().toSeconds()));
+        }
+        return !isPrepared() && logTimeMillis >= deadlineLogTimeMillis
+                ? Optional.of(
+                        "The load exceeded timeoutSeconds=" + request.timeout().toSeconds())
+                : Optional.empty();
+    }
+
+    OpenTransaction withTwoPhase(TwoPhase newTwoPhase) {
+        return new OpenTransaction(id, databaseId, request, beginEpochMillis, deadlineLogTimeMillis, newTwoPhase);
+    }
+
+    TransactionRecord toOpenRecord() {
+        return toRecord(isPrepared() ? new TransactionRecord.Prepared() : new TransactionRecord.Running());
+    }
+
     public TransactionRecord toRecord(TransactionRecord.Status status) {
         return new TransactionRecord(
                 id,

@@ -1,20 +1,26 @@
 package io.cinder.coordinator.transaction;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.twophase.TwoPhaseState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The open transactions, and the one place where a transaction closes. Confined to the event loop.
@@ -48,6 +55,7 @@ public final class OpenTransactions {
 
     private final Map<RequestKey, OpenTransaction> transactionsByRequest = new HashMap<>();
     private final ListMultimap<LabelKey, OpenTransaction> transactionsByLabel = ArrayListMultimap.create();
+    private final SetMultimap<TableId, TransactionId> twoPhaseIdsByTable = LinkedHashMultimap.create();
     private final List<Consumer<TransactionRecord>> closeListeners = new ArrayList<>();
 
     public OpenTransactions(StateStore store) {
@@ -69,6 +77,11 @@ public final class OpenTransactions {
     /// Returns the open transactions, oldest first.
     public Collection<OpenTransaction> getTransactions() {
         return Collections.unmodifiableCollection(transactions.values());
+    }
+
+    /// Returns the open two-phase transactions of a table, oldest first.
+    public Stream<OpenTransaction> streamTwoPhase(TableId tableId) {
+        return twoPhaseIdsByTable.get(tableId).stream().map(id -> requireNonNull(transactions.get(id)));
     }
 
     public void abortTransaction(OpenTransaction transaction, String reason) {
@@ -105,25 +118,52 @@ public final class OpenTransactions {
                 databaseId,
                 request,
                 store.getStamp().epochMillis(),
-                store.getLogTimeMillis() + request.timeout().toMillis());
+                store.getLogTimeMillis() + request.timeout().toMillis(),
+                null);
         storedTransactions.putValue(transaction.id().value(), transaction);
         indexTransaction(transaction);
         return transaction;
     }
 
+    int getTwoPhaseCount() {
+        return twoPhaseIdsByTable.size();
+    }
+
+    /// Returns whether the transaction is prepared and has not timed out, so that its client decides its outcome.
+    boolean isAwaitingClient(OpenTransaction transaction) {
+        return transaction.isPrepared()
+                && transaction.findExpiredTimeout(store.getLogTimeMillis()).isEmpty();
+    }
+
+    void setTwoPhaseState(OpenTransaction transaction, TwoPhaseState state, @Nullable Duration idleTimeout) {
+        OpenTransaction updated = transaction.withTwoPhase(
+                new OpenTransaction.TwoPhase(state, idleTimeout, store.getLogIndex(), store.getLogTimeMillis()));
+        removeFromLabelIndex(transaction);
+        storedTransactions.putValue(updated.id().value(), updated);
+        indexTransaction(updated);
+    }
+
     void closeTransaction(OpenTransaction transaction, TransactionRecord.Status status) {
         checkState(transactions.remove(transaction.id()) != null, "transactionId=%s is not open", transaction.id());
         transactionsByRequest.remove(new RequestKey(transaction.request()));
-        Label label = transaction.request().label();
-        if (label != null) {
-            transactionsByLabel.remove(new LabelKey(transaction.databaseId(), label), transaction);
-        }
+        twoPhaseIdsByTable.remove(transaction.request().tableId(), transaction.id());
+        removeFromLabelIndex(transaction);
         storedTransactions.deleteValue(transaction.id().value());
         TransactionRecord record = transaction.toRecord(status);
         closeListeners.forEach(listener -> listener.accept(record));
     }
 
+    private void removeFromLabelIndex(OpenTransaction transaction) {
+        Label label = transaction.request().label();
+        if (label != null) {
+            transactionsByLabel.remove(new LabelKey(transaction.databaseId(), label), transaction);
+        }
+    }
+
     private void indexTransaction(OpenTransaction transaction) {
+        if (transaction.twoPhase() != null) {
+            twoPhaseIdsByTable.put(transaction.request().tableId(), transaction.id());
+        }
         transactions.put(transaction.id(), transaction);
         transactionsByRequest.put(new RequestKey(transaction.request()), transaction);
         Label label = transaction.request().label();

@@ -75,7 +75,8 @@ public final class TransactionCommands {
         return new BeginTransaction.Started(transaction.id(), table.getLayoutVersion(), otherAttempts);
     }
 
-    private OpenTransaction openTransaction(DatabaseId databaseId, BeginTransaction command) {
+    OpenTransaction openTransaction(DatabaseId databaseId, BeginTransaction command) {
+        transactions.copyAttempts(databaseId, command.label()).forEach(TransactionCommands::checkRaceAllowed);
         if (!command.timeout().isPositive() || command.timeout().compareTo(MAX_TIMEOUT) > 0) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -90,6 +91,16 @@ public final class TransactionCommands {
                             .formatted(MAX_OPEN_TRANSACTION_COUNT));
         }
         return transactions.openTransaction(databaseId, command);
+    }
+
+    /// The winner of a race aborts the other attempts, which must never happen to a prepared transaction.
+    private static void checkRaceAllowed(OpenTransaction attempt) {
+        if (attempt.twoPhase() != null) {
+            throw new CinderException(
+                    ErrorCode.LABEL_IN_USE,
+                    "Label '%s' is reserved by the two-phase transactionId=%s"
+                            .formatted(attempt.request().label(), attempt.id()));
+        }
     }
 
     public CreatePartitions.Response createPartitions(CreatePartitions command) {
@@ -127,6 +138,8 @@ public final class TransactionCommands {
     private Empty abortTransaction(AbortTransaction command) {
         transactions
                 .findTransaction(command.transactionId())
+                // The sender may have decided before the transaction was prepared.
+                .filter(transaction -> !transactions.isAwaitingClient(transaction))
                 .ifPresent(transaction -> transactions.abortTransaction(transaction, command.reason()));
         return Empty.INSTANCE;
     }

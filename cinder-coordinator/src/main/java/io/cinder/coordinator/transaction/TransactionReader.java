@@ -52,8 +52,9 @@ public final class TransactionReader {
         if (load.isPresent()) {
             return new GetLabelState.Response(LabelState.VISIBLE, load.get());
         }
-        if (!transactions.copyAttempts(request.databaseId(), request.label()).isEmpty()) {
-            return new GetLabelState.Response(LabelState.PREPARE, null);
+        List<OpenTransaction> attempts = transactions.copyAttempts(request.databaseId(), request.label());
+        if (!attempts.isEmpty()) {
+            return new GetLabelState.Response(attempts.getFirst().toOpenRecord().getState(), null);
         }
         boolean aborted = history.findLastAttempt(request.databaseId(), request.label())
                 .filter(attempt -> attempt.status() instanceof TransactionRecord.Aborted)
@@ -64,7 +65,7 @@ public final class TransactionReader {
     private GetTransaction.Response getTransaction(GetTransaction request) {
         return new GetTransaction.Response(transactions
                 .findTransaction(request.transactionId())
-                .map(open -> open.toRecord(new TransactionRecord.Running()))
+                .map(OpenTransaction::toOpenRecord)
                 .or(() -> history.findRecord(request.transactionId()))
                 .orElse(null));
     }
@@ -77,7 +78,7 @@ public final class TransactionReader {
         }
         Stream<TransactionRecord> running = transactions.getTransactions().stream()
                 .filter(open -> matchesRequest(open, request))
-                .map(open -> open.toRecord(new TransactionRecord.Running()));
+                .map(OpenTransaction::toOpenRecord);
         Stream<TransactionRecord> closed =
                 history.streamByLabelPrefix(request.databaseId(), request.labelPrefix(), request.limit());
         return new ListTransactions.Response(Stream.concat(running, closed)
@@ -90,7 +91,7 @@ public final class TransactionReader {
         List<TransactionRecord> closed = history.readRecordsBefore(request.beforeId(), ListTransactions.MAX_LIMIT);
         long firstId = closed.isEmpty() ? 0 : closed.getFirst().id().value();
         Stream<TransactionRecord> running = transactions.getTransactions().stream()
-                .map(open -> open.toRecord(new TransactionRecord.Running()))
+                .map(OpenTransaction::toOpenRecord)
                 .filter(record -> record.id().value() > firstId && record.id().value() < request.beforeId());
         return new ScanTransactions.Response(Stream.concat(running, closed.stream())
                 .sorted(Comparator.comparing(TransactionRecord::id).reversed())

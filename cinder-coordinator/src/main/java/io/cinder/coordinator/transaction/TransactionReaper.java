@@ -1,7 +1,6 @@
 package io.cinder.coordinator.transaction;
 
 import io.cinder.coordinator.machine.LeaderTask;
-import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TransactionId;
@@ -56,22 +55,21 @@ public final class TransactionReaper implements LeaderTask {
     }
 
     private Optional<String> findAbortReason(OpenTransaction transaction, long logTimeMillis) {
-        if (logTimeMillis >= transaction.deadlineLogTimeMillis()) {
-            return Optional.of("The load exceeded timeoutSeconds="
-                    + transaction.request().timeout().toSeconds());
-        }
-        NodeRecord loader = nodes.getNode(transaction.request().loader().nodeId());
-        return loader.isAlive() || outlivesLoader.test(transaction.id())
-                ? Optional.empty()
-                : Optional.of("The loader '%s' stopped sending heartbeats"
-                        .formatted(loader.descriptor().name()));
+        return transaction
+                .findExpiredTimeout(logTimeMillis)
+                .or(() -> transaction
+                        .findLoaderNodeId()
+                        .map(nodes::getNode)
+                        .filter(loader -> !loader.isAlive() && !outlivesLoader.test(transaction.id()))
+                        .map(loader -> "The loader '%s' stopped sending heartbeats"
+                                .formatted(loader.descriptor().name())));
     }
 
     private void abortTransactionsOfNode(NodeId nodeId) {
         String reason = "The loader '%s' restarted"
                 .formatted(nodes.getNode(nodeId).descriptor().name());
         List<OpenTransaction> orphans = transactions.getTransactions().stream()
-                .filter(transaction -> transaction.request().loader().nodeId().equals(nodeId)
+                .filter(transaction -> transaction.findLoaderNodeId().equals(Optional.of(nodeId))
                         && !outlivesLoader.test(transaction.id()))
                 .toList();
         orphans.forEach(transaction -> transactions.abortTransaction(transaction, reason));

@@ -25,6 +25,9 @@ public enum ErrorCode {
 
     // Transactions
     LABEL_CONFLICT(ErrorCategory.CONFLICT),
+    LABEL_IN_USE(ErrorCategory.UNAVAILABLE),
+    TRANSACTION_NOT_FOUND(ErrorCategory.NOT_FOUND),
+    INVALID_TRANSACTION_STATE(ErrorCategory.CONFLICT),
     TRANSACTION_ABORTED(ErrorCategory.UNAVAILABLE),
     OUTCOME_UNKNOWN(ErrorCategory.UNAVAILABLE),
     NO_QUORUM(ErrorCategory.UNAVAILABLE),

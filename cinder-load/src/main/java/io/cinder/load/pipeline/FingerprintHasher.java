@@ -23,6 +23,17 @@ public final class FingerprintHasher {
         stream.putInt(bytes.length).putBytes(bytes);
     }
 
+    /// Returns the fingerprint of a transaction that received the payload of `next` after those of `earlier`.
+    public static Fingerprint combineFingerprints(Fingerprint earlier, Fingerprint next) {
+        var hasher = new FingerprintHasher("sequence");
+        hasher.stream
+                .putLong(earlier.highBits())
+                .putLong(earlier.lowBits())
+                .putLong(next.highBits())
+                .putLong(next.lowBits());
+        return hasher.getFingerprint();
+    }
+
     public void addPayload(byte[] bytes, int offset, int length) {
         stream.putBytes(bytes, offset, length);
     }

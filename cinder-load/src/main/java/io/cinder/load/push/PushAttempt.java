@@ -18,13 +18,10 @@ import io.cinder.load.pipeline.RowTally;
 import io.cinder.load.transaction.BeginOutcome;
 import io.cinder.load.transaction.CommitOutcome;
 import io.cinder.load.transaction.LoadTransaction;
-import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.BeginTransaction.Attempt;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.storage.segment.EncodedSegment;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -47,8 +44,7 @@ final class PushAttempt {
     private final LoadPipeline pipeline;
     private final RowTally tally;
     private final CompletableFuture<PushReport> result = new CompletableFuture<>();
-    /// The start of the push, and the end of each completed phase of [PushReport.Timings].
-    private final List<Long> phaseBoundaryNanos = new ArrayList<>();
+    private final PhaseTimer phases;
     private Cancellable timeoutTimer = () -> {};
     private @Nullable BeginOutcome beginOutcome;
     /// Why this attempt's transaction closed without a commit; the outcome then depends on the other attempts.
@@ -62,29 +58,19 @@ final class PushAttempt {
         this.scheduler = loader.node().environment().scheduler();
         this.request = request;
         this.body = body;
+        this.phases = new PhaseTimer(scheduler);
         this.pipeline =
                 loader.pipelines().createPipeline(body, request.options().input());
         this.tally = new RowTally(request.options().maxFilterRatio());
     }
 
     CompletableFuture<PushReport> start() {
-        markPhaseBoundary();
-        Duration timeout = request.options().timeout();
+        phases.markBoundary();
         timeoutTimer = scheduler.schedule(
-                timeout,
-                () -> failPush(new CinderException(
-                        ErrorCode.TIMEOUT,
-                        "The load did not finish within timeout=%d seconds".formatted(timeout.toSeconds()))));
-        var transactionRequest = new TransactionRequest(
-                request.databaseName(),
-                request.tableName(),
-                request.label(),
-                request.userName(),
-                timeout,
-                request.source());
+                request.options().timeout(), () -> failPush(request.options().createTimeoutError()));
         continueWith(
                 pipeline.start(() -> Futures.addCallback(
-                        loader.transactions().beginTransaction(transactionRequest),
+                        loader.transactions().beginTransaction(request.toTransactionRequest()),
                         scheduler,
                         this::handleBegin,
                         this::failPush)),
@@ -98,7 +84,7 @@ final class PushAttempt {
             abortTransaction("The push ended before its transaction began");
             return;
         }
-        markPhaseBoundary();
+        phases.markBoundary();
         switch (outcome) {
             case BeginOutcome.LabelCommitted _ -> pipeline.skipParsing();
             case BeginOutcome.Started(LoadTransaction transaction, List<Attempt> otherAttempts) ->
@@ -168,7 +154,7 @@ final class PushAttempt {
     }
 
     private void handleInputEnd(InputSummary input) {
-        markPhaseBoundary();
+        phases.markBoundary();
         inputBytes = input.sizeBytes();
         switch (requireNonNull(beginOutcome)) {
             case BeginOutcome.LabelCommitted committed -> compareWithOriginal(committed.load(), input.fingerprint());
@@ -253,24 +239,13 @@ final class PushAttempt {
 
     private void completePush(PushOutcome outcome) {
         timeoutTimer.cancel();
-        markPhaseBoundary();
+        phases.markBoundary();
         TransactionId transactionId = null;
         if (beginOutcome instanceof BeginOutcome.Started started) {
             transactionId = started.transaction().getId();
             attemptTracker.removeAttempt(transactionId);
         }
-        var timings = new PushReport.Timings(getPhaseTime(0), getPhaseTime(1), getPhaseTime(2));
         result.complete(new PushReport(
-                outcome, transactionId, tally.getCounters(inputBytes), tally.getRejectedRows(), timings));
-    }
-
-    private void markPhaseBoundary() {
-        phaseBoundaryNanos.add(scheduler.getNanoTime());
-    }
-
-    private Duration getPhaseTime(int phaseIndex) {
-        return phaseIndex + 1 < phaseBoundaryNanos.size()
-                ? Duration.ofNanos(phaseBoundaryNanos.get(phaseIndex + 1) - phaseBoundaryNanos.get(phaseIndex))
-                : Duration.ZERO;
+                outcome, transactionId, tally.getCounters(inputBytes), tally.getRejectedRows(), phases.getTimings()));
     }
 }

@@ -25,7 +25,7 @@ final class PushMetrics {
                 .register(registry);
         pushes = Counter.builder()
                 .name("cinder_pushes_total")
-                .help("Pushes by outcome: LOADED, DUPLICATE or an error code")
+                .help("Pushes by outcome: LOADED, DUPLICATE, PREPARED or an error code")
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
@@ -59,6 +59,9 @@ final class PushMetrics {
                 duration.observe(Unit.nanosToSeconds(report.timings().getTotal().toNanos()));
             }
             case PushOutcome.Duplicate _ -> pushes.labelValues("DUPLICATE").inc();
+            case PushOutcome.Pending _ -> pushes.labelValues("PREPARED").inc();
+            case PushOutcome.LabelInUse inUse ->
+                pushes.labelValues(inUse.getErrorCode().name()).inc();
             case PushOutcome.Failed(CinderException error) ->
                 pushes.labelValues(error.getCode().name()).inc();
         }

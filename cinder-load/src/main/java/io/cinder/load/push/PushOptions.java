@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 /// The options of a push.
 ///
 /// @param maxFilterRatio the fraction of rows that may be invalid
-public record PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
+/// @param preparedTimeout how long a two-phase push waits for its commit
+public record PushOptions(InputOptions input, Duration timeout, double maxFilterRatio, Duration preparedTimeout) {
     /// The default and the maximum of Stream Load.
     private static final long DEFAULT_TIMEOUT_SECONDS = 600;
     private static final long MAX_TIMEOUT_SECONDS = 259_200;
+
+    /// The default of StarRocks. A failed Flink job loses its last checkpoint's rows unless it is restored by then.
+    private static final Duration DEFAULT_PREPARED_TIMEOUT = Duration.ofDays(1);
 
     /// A Doris or StarRocks option that would change the result, so it cannot be ignored.
     ///
@@ -25,7 +29,8 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
     private record UnsupportedOption(String name, String neutralValue) {}
 
     private static final List<UnsupportedOption> UNSUPPORTED_OPTIONS = List.of(
-            new UnsupportedOption("two_phase_commit", "false"),
+            new UnsupportedOption("transaction_type", ""),
+            new UnsupportedOption("enable_merge_commit", "false"),
             new UnsupportedOption("temporary_partitions", ""),
             new UnsupportedOption("negative", "false"),
             new UnsupportedOption("merge_type", "append"),
@@ -37,29 +42,47 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
             new UnsupportedOption("unique_key_update_mode", ""),
             new UnsupportedOption("sql", ""));
 
+    public PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
+        this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT);
+    }
+
     /// @param headers by lower-case name; names that are not options are ignored
     public static PushOptions parse(Map<String, String> headers, InputDialect dialect) {
+        checkSupported(headers);
+        InputOptions input = InputOptions.parse(headers, dialect);
+
+        return new PushOptions(
+                input,
+                parseTimeout(headers.get("timeout")),
+                parseFilterRatio(headers.get("max_filter_ratio")),
+                parsePreparedTimeout(headers));
+    }
+
+    public static void checkSupported(Map<String, String> headers) {
         for (UnsupportedOption option : UNSUPPORTED_OPTIONS) {
             String value = headers.getOrDefault(option.name(), "");
             if (!value.isEmpty() && !value.equalsIgnoreCase(option.neutralValue())) {
                 throw createUnsupportedError(option.name(), value);
             }
         }
-        InputOptions input = InputOptions.parse(headers, dialect);
-
-        return new PushOptions(
-                input, parseTimeout(headers.get("timeout")), parseFilterRatio(headers.get("max_filter_ratio")));
     }
 
     public static Duration parseTimeout(@Nullable String text) {
-        if (text == null) {
-            return Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS);
-        }
+        return text == null ? Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS) : parseSeconds("timeout", text);
+    }
+
+    public static Duration parsePreparedTimeout(Map<String, String> headers) {
+        String text = headers.get("prepared_timeout");
+        return text == null ? DEFAULT_PREPARED_TIMEOUT : parseSeconds("prepared_timeout", text);
+    }
+
+    public static Duration parseSeconds(String optionName, String text) {
         Long seconds = Longs.tryParse(text);
         if (seconds == null || seconds < 1 || seconds > MAX_TIMEOUT_SECONDS) {
             throw new CinderException(
                     ErrorCode.INVALID_OPTION,
-                    "Invalid option timeout='%s': expected seconds from 1 to %d".formatted(text, MAX_TIMEOUT_SECONDS));
+                    "Invalid option %s='%s': expected seconds from 1 to %d"
+                            .formatted(optionName, text, MAX_TIMEOUT_SECONDS));
         }
         return Duration.ofSeconds(seconds);
     }
@@ -75,6 +98,11 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
                     "Invalid option max_filter_ratio='%s': expected a number from 0 to 1".formatted(text));
         }
         return ratio;
+    }
+
+    CinderException createTimeoutError() {
+        return new CinderException(
+                ErrorCode.TIMEOUT, "The load did not finish within timeout=%d seconds".formatted(timeout.toSeconds()));
     }
 
     private static CinderException createUnsupportedError(String name, String value) {

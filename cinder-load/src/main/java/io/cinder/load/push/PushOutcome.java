@@ -1,7 +1,10 @@
 package io.cinder.load.push;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.LabelState;
 
 /// What a push did.
 public sealed interface PushOutcome {
@@ -10,6 +13,16 @@ public sealed interface PushOutcome {
 
     /// The label is committed with the same payload.
     record Duplicate(CommittedLoad original) implements PushOutcome {}
+
+    /// The rows are durable in a two-phase transaction, and become visible if its client commits it.
+    record Pending() implements PushOutcome {}
+
+    /// A two-phase push loaded nothing, because another transaction holds or has committed its label.
+    record LabelInUse(TransactionId holderId, LabelState state) implements PushOutcome {
+        public ErrorCode getErrorCode() {
+            return state == LabelState.VISIBLE ? ErrorCode.ALREADY_EXISTS : ErrorCode.LABEL_IN_USE;
+        }
+    }
 
     /// Nothing was loaded, unless the code is `OUTCOME_UNKNOWN`.
     record Failed(CinderException error) implements PushOutcome {}

@@ -38,15 +38,20 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
+        return startPush(request, PushMode.COMMIT, body);
+    }
+
+    public CompletableFuture<PushReport> startPush(PushRequest request, PushMode mode, InputQueue body) {
         return Futures.callOnEventLoop(scheduler, () -> {
             metrics.recordStart();
-            return new PushAttempt(loader, attemptTracker, request, body)
-                    .start()
-                    .thenApply(report -> {
-                        metrics.recordReport(report);
-                        logFailure(request, report);
-                        return report;
-                    });
+            CompletableFuture<PushReport> push = mode == PushMode.COMMIT
+                    ? new PushAttempt(loader, attemptTracker, request, body).start()
+                    : new TwoPhasePush(loader, request, mode, body).start();
+            return push.thenApply(report -> {
+                metrics.recordReport(report);
+                logFailure(request, report);
+                return report;
+            });
         });
     }
 

@@ -13,6 +13,7 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -111,6 +112,29 @@ public final class LoadTransaction {
         context.abortTransaction(id, reason);
     }
 
+    /// Adopts the parts that earlier requests wrote, on any node. The size of their input stands in for theirs.
+    void restoreParts(List<TransactionStatus.Part> parts, long inputBytes) {
+        parts.forEach(router::restorePart);
+        writtenBytes = inputBytes;
+    }
+
+    List<Acknowledgement> getAcknowledgements() {
+        checkState(acknowledgements != null, "transactionId=%s is not prepared", id);
+        return acknowledgements;
+    }
+
+    CommitTransaction createCommit(Fingerprint fingerprint, LoadCounters counters) {
+        return new CommitTransaction(
+                id,
+                table.id(),
+                label,
+                table.getSchema().version(),
+                fingerprint,
+                counters,
+                router.getManifests(),
+                getAcknowledgements());
+    }
+
     private CompletableFuture<List<Acknowledgement>> runRound(List<EncodedSegment> segments, boolean confirmsParts) {
         if (abortCause != null) {
             return CompletableFuture.failedFuture(abortCause);
@@ -134,16 +158,7 @@ public final class LoadTransaction {
             LoadCounters counters,
             Function<CommitTransaction, Command<CommitTransaction.Response>> wrapper,
             long deadlineNanos) {
-        checkState(acknowledgements != null, "transactionId=%s is not prepared", id);
-        var request = new CommitTransaction(
-                id,
-                table.id(),
-                label,
-                table.getSchema().version(),
-                fingerprint,
-                counters,
-                router.getManifests(),
-                acknowledgements);
+        CommitTransaction request = createCommit(fingerprint, counters);
         return context.callCoordinator(wrapper.apply(request)).thenCompose(response -> switch (response) {
             case CommitTransaction.Committed committed ->
                 CompletableFuture.completedFuture(new CommitOutcome.Committed(committed.commitIndex()));

@@ -4,6 +4,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,14 @@ final class TabletPart {
     TabletPart(TabletDescriptor tablet) {
         this.tablet = tablet;
         setTablet(tablet);
+    }
+
+    /// Continues a part that earlier requests wrote.
+    TabletPart(TransactionStatus.Part earlier) {
+        this(earlier.tablet());
+        sourceNodeIds.addAll(earlier.sourceNodeIds());
+        segmentCount = earlier.manifest().segmentCount();
+        rowCount = earlier.manifest().rowCount();
     }
 
     TabletDescriptor getTablet() {

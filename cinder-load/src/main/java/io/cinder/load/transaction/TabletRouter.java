@@ -14,6 +14,7 @@ import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CreatePartitions;
 import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,6 +88,10 @@ final class TabletRouter {
                     confirmsParts ? part.createConfirmation() : null));
         }
         return writes;
+    }
+
+    void restorePart(TransactionStatus.Part part) {
+        parts.put(part.tablet().id(), new TabletPart(part));
     }
 
     List<TabletManifest> getManifests() {

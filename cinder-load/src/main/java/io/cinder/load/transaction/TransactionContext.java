@@ -10,6 +10,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
@@ -38,6 +39,15 @@ record TransactionContext(
         return node.coordinator().call(request, config.coordinatorTimeout());
     }
 
+    /// Returns the cached table, unless it is older than `layoutVersion`.
+    CompletableFuture<TableSnapshot> getTable(TableId tableId, long layoutVersion) {
+        return node.metadata()
+                .findCachedTable(tableId)
+                .filter(table -> table.layoutVersion() >= layoutVersion)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> refreshTable(tableId));
+    }
+
     CompletableFuture<TableSnapshot> refreshTable(TableId tableId) {
         return node.metadata()
                 .takeSnapshot(List.of(tableId), config.coordinatorTimeout())
@@ -52,10 +62,13 @@ record TransactionContext(
                 });
     }
 
+    CompletableFuture<Empty> sendAbort(TransactionId transactionId, String reason) {
+        return callCoordinator(new AbortTransaction(transactionId, Ascii.truncate(reason, MAX_REASON_LENGTH, "...")));
+    }
+
     /// Retries until the abort is logged. Retries cannot accumulate, because nothing begins without a coordinator.
     void abortTransaction(TransactionId transactionId, String reason) {
-        var request = new AbortTransaction(transactionId, Ascii.truncate(reason, MAX_REASON_LENGTH, "..."));
-        Futures.addCallback(callCoordinator(request), getScheduler(), _ -> {}, failure -> {
+        Futures.addCallback(sendAbort(transactionId, reason), getScheduler(), _ -> {}, failure -> {
             if (failure.getCode().isRetryable()) {
                 getScheduler().schedule(config.resendInterval(), () -> abortTransaction(transactionId, reason));
             } else {

@@ -10,7 +10,6 @@ import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
-import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.GetLabelState;
@@ -19,12 +18,14 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Begins a node's load transactions. It belongs to the event loop.
 public final class TransactionFactory {
     private final TransactionContext context;
     private final MetadataClient metadata;
+    private final TwoPhaseTransactions twoPhaseTransactions;
     private long lastRequestNumber;
 
     public TransactionFactory(NodeContext node, TransactionConfig config, PrometheusRegistry registry) {
@@ -47,19 +48,30 @@ public final class TransactionFactory {
                 debtThrottle,
                 droppedPrepares);
         this.metadata = node.metadata();
+        this.twoPhaseTransactions = new TwoPhaseTransactions(context, this);
+    }
+
+    public TwoPhaseTransactions getTwoPhaseTransactions() {
+        return twoPhaseTransactions;
     }
 
     /// Makes one request to the coordinator if the cached metadata is current.
     public CompletableFuture<BeginOutcome> beginTransaction(TransactionRequest request) {
+        return callWithTable(request, table -> sendBegin(request, table));
+    }
+
+    /// Runs `call` with the table that `request` names.
+    <T> CompletableFuture<T> callWithTable(
+            TransactionRequest request, Function<TableDescriptor, CompletableFuture<T>> call) {
         Optional<TableDescriptor> cachedTable =
                 metadata.getCachedCatalog().findTable(request.databaseName(), request.tableName());
         if (cachedTable.isEmpty()) {
-            return beginAfterRefresh(request);
+            return callAfterRefresh(request, call);
         }
         // The cached name may belong to a table that has been dropped and created again.
-        return sendBegin(request, cachedTable.get())
+        return call.apply(cachedTable.get())
                 .exceptionallyCompose(failure -> CinderException.from(failure).getCode() == ErrorCode.TABLE_NOT_FOUND
-                        ? beginAfterRefresh(request)
+                        ? callAfterRefresh(request, call)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -77,13 +89,17 @@ public final class TransactionFactory {
 
     /// Reads the state of a label linearizably.
     public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
-        return refreshCatalog()
-                .thenCompose(catalog ->
-                        getLabelState(getDatabase(catalog, databaseName).id(), label));
+        return resolveDatabase(databaseName).thenCompose(databaseId -> getLabelState(databaseId, label));
     }
 
     public CompletableFuture<GetLabelState.Response> getLabelState(DatabaseId databaseId, Label label) {
         return context.callCoordinator(new GetLabelState(databaseId, label));
+    }
+
+    /// Refreshes the cached catalog too.
+    CompletableFuture<DatabaseId> resolveDatabase(String databaseName) {
+        return refreshCatalog()
+                .thenApply(catalog -> getDatabase(catalog, databaseName).id());
     }
 
     private CompletableFuture<Catalog> refreshCatalog() {
@@ -97,14 +113,15 @@ public final class TransactionFactory {
                         new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
     }
 
-    private CompletableFuture<BeginOutcome> beginAfterRefresh(TransactionRequest request) {
+    private <T> CompletableFuture<T> callAfterRefresh(
+            TransactionRequest request, Function<TableDescriptor, CompletableFuture<T>> call) {
         return refreshCatalog().thenCompose(catalog -> {
             String databaseName = getDatabase(catalog, request.databaseName()).name();
             TableDescriptor table = catalog.findTable(databaseName, request.tableName())
                     .orElseThrow(() -> new CinderException(
                             ErrorCode.TABLE_NOT_FOUND,
                             "Unknown table '%s.%s'".formatted(databaseName, request.tableName())));
-            return sendBegin(request, table);
+            return call.apply(table);
         });
     }
 
@@ -119,11 +136,7 @@ public final class TransactionFactory {
 
     private CompletableFuture<BeginOutcome> openTransaction(
             TableId tableId, @Nullable Label label, BeginTransaction.Started started) {
-        CompletableFuture<TableSnapshot> currentTable = metadata.findCachedTable(tableId)
-                .filter(table -> table.layoutVersion() >= started.layoutVersion())
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> context.refreshTable(tableId));
-        return currentTable.handle((table, thrown) -> {
+        return context.getTable(tableId, started.layoutVersion()).handle((table, thrown) -> {
             if (thrown != null) {
                 CinderException failure = CinderException.from(thrown);
                 context.abortTransaction(started.transactionId(), failure.getMessage());

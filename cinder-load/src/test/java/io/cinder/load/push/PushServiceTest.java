@@ -272,6 +272,7 @@ class PushServiceTest {
         return switch (simulation.await(push).outcome()) {
             case PushOutcome.Loaded _ -> "LOADED";
             case PushOutcome.Duplicate _ -> "DUPLICATE";
+            case PushOutcome.Pending _, PushOutcome.LabelInUse _ -> "TWO_PHASE";
             case PushOutcome.Failed(CinderException error) -> error.getCode().name();
         };
     }

@@ -25,6 +25,11 @@ public record CommitTransaction(
         List<TabletManifest> tablets,
         List<Acknowledgement> acknowledgements)
         implements Command<CommitTransaction.Response> {
+    public CommitTransaction withAcknowledgements(List<Acknowledgement> newAcknowledgements) {
+        return new CommitTransaction(
+                transactionId, tableId, label, schemaVersion, fingerprint, counters, tablets, newAcknowledgements);
+    }
+
     /// @param tabletIndexes the elements of `tablets` that `node` holds whole and fsynced
     public record Acknowledgement(NodeIncarnation node, BitSet tabletIndexes) {}
 

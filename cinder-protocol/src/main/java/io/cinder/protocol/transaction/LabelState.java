@@ -5,6 +5,8 @@ public enum LabelState {
     UNKNOWN,
     /// An attempt is running.
     PREPARE,
+    /// A two-phase transaction holds the rows, and waits for its client to commit or abort it.
+    PREPARED,
     VISIBLE,
     /// The last attempt failed recently, and the label is free.
     ABORTED

@@ -19,6 +19,15 @@ public record TransactionRecord(
         NodeId loaderNodeId,
         long beginEpochMillis,
         Status status) {
+    public LabelState getState() {
+        return switch (status) {
+            case Running _ -> LabelState.PREPARE;
+            case Prepared _ -> LabelState.PREPARED;
+            case Committed _ -> LabelState.VISIBLE;
+            case Aborted _ -> LabelState.ABORTED;
+        };
+    }
+
     public sealed interface Status {}
 
     @TypeId(1)
@@ -29,4 +38,7 @@ public record TransactionRecord(
 
     @TypeId(3)
     public record Aborted(long abortEpochMillis, String reason) implements Status {}
+
+    @TypeId(4)
+    public record Prepared() implements Status {}
 }

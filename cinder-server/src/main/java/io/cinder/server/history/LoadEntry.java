@@ -38,11 +38,7 @@ record LoadEntry(
     }
 
     LabelState getState() {
-        return switch (transaction.status()) {
-            case TransactionRecord.Running _ -> LabelState.PREPARE;
-            case TransactionRecord.Committed _ -> LabelState.VISIBLE;
-            case TransactionRecord.Aborted _ -> LabelState.ABORTED;
-        };
+        return transaction.getState();
     }
 
     LocalDateTime getBeginTime() {

@@ -1,11 +1,13 @@
 package io.cinder.server.push;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TransactionId;
 import io.cinder.format.RejectedRow;
+import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.protocol.transaction.CommittedLoad;
-import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadCounters;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,7 +21,7 @@ final class PushResponses {
 
     private PushResponses() {}
 
-    static Map<String, Object> formatReport(String label, PushReport report) {
+    static Map<String, Object> formatReport(String label, PushMode mode, PushReport report) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put(
                 "TxnId",
@@ -28,31 +30,25 @@ final class PushResponses {
                         : report.transactionId().value());
         fields.put("Label", label);
         switch (report.outcome()) {
-            case PushOutcome.Loaded _ -> {
+            case PushOutcome.Loaded _, PushOutcome.Pending _ -> {
                 fields.put("Status", "Success");
                 fields.put("Message", "OK");
             }
             case PushOutcome.Duplicate(CommittedLoad original) -> {
-                fields.put("TxnId", original.transactionId().value());
-                fields.put("Status", "Label Already Exists");
-                fields.put("ExistingJobStatus", "FINISHED");
-                // The Doris Flink connector parses this sentence.
-                fields.put(
-                        "Message",
-                        "Label [%s] has already been used, relate to txn [%s], status [VISIBLE]."
-                                .formatted(label, original.transactionId()));
+                addLabelHolder(fields, label, original.transactionId(), LabelState.VISIBLE);
                 fields.put("ExistingLoadedRows", original.rowCount());
                 fields.put("DataRemoved", original.dataRemoved());
             }
-            case PushOutcome.Failed(CinderException error) -> {
-                fields.put("Status", "Fail");
-                fields.put("Message", error.getMessage());
-                fields.put("ErrorCode", error.getCode());
-                fields.put("Retryable", error.getCode().isRetryable());
+            case PushOutcome.LabelInUse inUse -> {
+                addLabelHolder(fields, label, inUse.holderId(), inUse.state());
+                fields.put("ErrorCode", inUse.getErrorCode());
             }
+            case PushOutcome.Failed(CinderException error) -> addError(fields, error);
         }
-        fields.put("TwoPhaseCommit", "false");
-        addCounters(fields, report);
+        fields.put("TwoPhaseCommit", String.valueOf(mode != PushMode.COMMIT));
+        boolean isStored =
+                report.outcome() instanceof PushOutcome.Loaded || report.outcome() instanceof PushOutcome.Pending;
+        addCounters(fields, report.counters(), isStored);
         addTimings(fields, report.timings());
         if (!report.rejectedRows().isEmpty()) {
             fields.put(
@@ -66,25 +62,52 @@ final class PushResponses {
     }
 
     /// Doris clients read `data`, and StarRocks clients read `state`.
-    static Map<String, Object> formatLabelState(GetLabelState.Response response) {
+    static Map<String, Object> formatLabelState(LabelState state) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("code", 0);
         fields.put("msg", "success");
         fields.put("status", "OK");
-        fields.put("state", response.state());
-        fields.put("data", response.state());
+        fields.put("state", state);
+        fields.put("data", getDorisName(state));
         return fields;
     }
 
-    private static void addCounters(Map<String, Object> fields, PushReport report) {
-        LoadCounters counters = report.counters();
+    static void addLabelHolder(Map<String, Object> fields, String label, TransactionId holderId, LabelState state) {
+        fields.put("TxnId", holderId.value());
+        fields.put("Status", "Label Already Exists");
+        fields.put(
+                "ExistingJobStatus",
+                switch (state) {
+                    case VISIBLE -> "FINISHED";
+                    case PREPARE -> "RUNNING";
+                    case PREPARED, ABORTED, UNKNOWN -> getDorisName(state);
+                });
+        // The Doris Flink connector parses this sentence.
+        fields.put(
+                "Message",
+                "Label [%s] has already been used, relate to txn [%s], status [%s]."
+                        .formatted(label, holderId, getDorisName(state)));
+    }
+
+    static void addError(Map<String, Object> fields, CinderException error) {
+        fields.put("Status", "Fail");
+        fields.put("Message", error.getMessage());
+        fields.put("ErrorCode", error.getCode());
+        fields.put("Retryable", error.getCode().isRetryable());
+    }
+
+    static void addCounters(Map<String, Object> fields, LoadCounters counters, boolean isStored) {
         fields.put(
                 "NumberTotalRows",
                 counters.loadedRowCount() + counters.rejectedRowCount() + counters.unselectedRowCount());
-        fields.put("NumberLoadedRows", report.outcome() instanceof PushOutcome.Loaded ? counters.loadedRowCount() : 0);
+        fields.put("NumberLoadedRows", isStored ? counters.loadedRowCount() : 0);
         fields.put("NumberFilteredRows", counters.rejectedRowCount());
         fields.put("NumberUnselectedRows", counters.unselectedRowCount());
         fields.put("LoadBytes", counters.inputBytes());
+    }
+
+    private static String getDorisName(LabelState state) {
+        return state == LabelState.PREPARED ? "PRECOMMITTED" : state.name();
     }
 
     /// Reading and writing overlap, so they report the same phase. Cinder has no planning phase.

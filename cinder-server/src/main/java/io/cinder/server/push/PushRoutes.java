@@ -4,13 +4,10 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
-import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
-import io.cinder.load.push.PushService;
-import io.cinder.protocol.user.Privilege;
-import io.cinder.server.history.RejectedRowLog;
 import io.cinder.server.http.HttpErrors;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
@@ -22,13 +19,12 @@ import java.util.UUID;
 /// Serves the native push, `_stream_load` and `get_load_state`. Thread-safe.
 public final class PushRoutes {
     private static final int HTTP_OK = 200;
+    private static final String TWO_PHASE_HEADER = "two_phase_commit";
 
-    private final PushService pushes;
-    private final RejectedRowLog rejectedRows;
+    private final HttpPushes pushes;
 
-    public PushRoutes(PushService pushes, RejectedRowLog rejectedRows) {
+    public PushRoutes(HttpPushes pushes) {
         this.pushes = pushes;
-        this.rejectedRows = rejectedRows;
     }
 
     public void registerRoutes(Router router) {
@@ -37,33 +33,52 @@ public final class PushRoutes {
         router.addRoute(HttpMethod.GET, "/api/{database}/get_load_state", this::sendLabelState);
     }
 
+    static Label getLabelParameter(HttpExchange exchange) {
+        return Label.parse(exchange.findQueryParameter("label")
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
+    }
+
     private void registerPushRoute(Router router, String pattern, InputDialect dialect) {
         router.addStreamingRoute(HttpMethod.PUT, pattern, exchange -> startPush(exchange, dialect))
-                .setErrorHandler((exchange, error) -> sendReport(
-                        exchange, dialect, findLabel(exchange, dialect).orElse(""), PushReport.ofRefusal(error)));
+                .setErrorHandler((exchange, error) -> {
+                    PushReport refusal = PushReport.ofRefusal(error);
+                    String label = findLabel(exchange, dialect).orElse("");
+                    sendReport(
+                            exchange,
+                            dialect,
+                            refusal.outcome(),
+                            PushResponses.formatReport(label, getMode(exchange), refusal));
+                });
     }
 
     private void startPush(HttpExchange exchange, InputDialect dialect) {
-        String databaseName = exchange.getPathParameter("database");
-        String tableName = exchange.getPathParameter("table");
-        exchange.getAccount().checkPrivilege(Privilege.LOAD, databaseName, tableName);
-        Label label = Label.parse(
-                findLabel(exchange, dialect).orElseGet(() -> UUID.randomUUID().toString()));
-        var request = new PushRequest(
-                databaseName,
-                tableName,
-                label,
-                exchange.getAccount().name(),
-                PushOptions.parse(exchange.getHeaders(), dialect));
-        var body = new RequestBody(exchange, pushes);
-        // A client that waits for `100 Continue` gets it on admission, so a refusal saves it the upload.
-        if (exchange.findHeader("expect").isEmpty()) {
-            body.resumeReading();
+        PushRequest request = HttpPushes.authorizeRequest(
+                exchange,
+                exchange.getPathParameter("database"),
+                exchange.getPathParameter("table"),
+                findLabel(exchange, dialect).orElseGet(() -> UUID.randomUUID().toString()),
+                dialect);
+        exchange.findHeader(TWO_PHASE_HEADER).ifPresent(PushRoutes::checkTwoPhaseValue);
+        pushes.startPush(
+                exchange,
+                request,
+                getMode(exchange),
+                (outcome, fields) -> sendReport(exchange, dialect, outcome, fields));
+    }
+
+    private static void checkTwoPhaseValue(String value) {
+        if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Invalid option %s='%s': expected true or false".formatted(TWO_PHASE_HEADER, value));
         }
-        var _ = pushes.startPush(request, body.getQueue()).thenAccept(report -> {
-            rejectedRows.recordPush(request, report);
-            sendReport(exchange, dialect, label.text(), report);
-        });
+    }
+
+    private static PushMode getMode(HttpExchange exchange) {
+        return exchange.findHeader(TWO_PHASE_HEADER).map(Boolean::parseBoolean).orElse(false)
+                ? PushMode.PREPARE
+                : PushMode.COMMIT;
     }
 
     private static Optional<String> findLabel(HttpExchange exchange, InputDialect dialect) {
@@ -73,29 +88,24 @@ public final class PushRoutes {
     }
 
     /// `_stream_load` always answers 200, because released Doris connectors drop a batch on any other status.
-    private static void sendReport(HttpExchange exchange, InputDialect dialect, String label, PushReport report) {
-        int status =
-                dialect == InputDialect.NATIVE && report.outcome() instanceof PushOutcome.Failed(CinderException error)
-                        ? HttpErrors.getStatus(error.getCode())
-                        : HTTP_OK;
-        Map<String, Object> fields = PushResponses.formatReport(label, report);
-        if (!report.rejectedRows().isEmpty()) {
-            fields.put(
-                    "ErrorURL",
-                    exchange.getBaseUrl() + RejectedRowLog.formatTarget(exchange.getPathParameter("database"), label));
-        }
-        exchange.sendJson(status, fields);
+    private static void sendReport(
+            HttpExchange exchange, InputDialect dialect, PushOutcome outcome, Map<String, Object> fields) {
+        exchange.sendJson(dialect == InputDialect.NATIVE ? getNativeStatus(outcome) : HTTP_OK, fields);
+    }
+
+    private static int getNativeStatus(PushOutcome outcome) {
+        return switch (outcome) {
+            case PushOutcome.Failed(CinderException error) -> HttpErrors.getStatus(error.getCode());
+            case PushOutcome.LabelInUse inUse -> HttpErrors.getStatus(inUse.getErrorCode());
+            case PushOutcome.Loaded _, PushOutcome.Duplicate _, PushOutcome.Pending _ -> HTTP_OK;
+        };
     }
 
     private void sendLabelState(HttpExchange exchange) {
         String databaseName = exchange.getPathParameter("database");
         exchange.getAccount().checkAnyPrivilege(databaseName);
-        Label label = Label.parse(exchange.findQueryParameter("label")
-                .orElseThrow(() ->
-                        new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
         exchange.sendJson(
                 HTTP_OK,
-                PushResponses.formatLabelState(
-                        pushes.getLabelState(databaseName, label).join()));
+                PushResponses.formatLabelState(pushes.readLabelState(databaseName, getLabelParameter(exchange))));
     }
 }

@@ -80,6 +80,8 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 case "user", "current_user", "session_user" ->
                     Optional.of(SqlText.quoteString(session.getLoginAccount().name() + "@%"));
                 case "version" -> Optional.of(getVariableLiteral("version"));
+                // StarRocks connectors choose their protocol by this number. It names the release that Cinder imitates.
+                case "current_version" -> Optional.of(SqlText.quoteString("3.1.0-cinder"));
                 default -> Optional.empty();
             };
         }

@@ -28,7 +28,7 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /// Issues the DDL of a run. One table is never altered, so that its checks are exact. The other is truncated, loses
-/// partitions, and is replaced by a new one.
+/// partitions, and is replaced by a new one, always with `FORCE`.
 final class TableAdministrator {
     static final int REPLICA_COUNT = 3;
 
@@ -69,20 +69,20 @@ final class TableAdministrator {
         int choice = random.nextInt(4);
         if (choice == 0) {
             table.model().recordDropRequest();
-            return call(new DropTable(createRequestId(), Workload.DATABASE, name, false, false))
+            return call(new DropTable(createRequestId(), Workload.DATABASE, name, false, true))
                     .thenCompose(_ -> createTable())
                     .thenAccept(replacement -> tables.set(tables.size() - 1, replacement));
         }
         if (choice == 1 || !table.partitioned()) {
             return removeRows(
-                    table, _ -> true, new TruncateTable(createRequestId(), Workload.DATABASE, name, List.of(), false));
+                    table, _ -> true, new TruncateTable(createRequestId(), Workload.DATABASE, name, List.of(), true));
         }
         int droppedDayIndex = random.nextInt(Payload.DAY_COUNT);
         long partitionKey = TimeUnit.DAYS.toMicros(droppedDayIndex);
         return removeRows(
                 table,
                 dayIndex -> dayIndex == droppedDayIndex,
-                new DropPartition(createRequestId(), Workload.DATABASE, name, partitionKey, true, false));
+                new DropPartition(createRequestId(), Workload.DATABASE, name, partitionKey, true, true));
     }
 
     private CompletableFuture<?> removeRows(Table table, IntPredicate removesDay, DdlCommand command) {

@@ -114,6 +114,8 @@ final class TableModel {
                 confirmCommit(state);
             }
             case PushOutcome.Failed(CinderException error) -> checkFailure(state, error);
+            case PushOutcome.Pending _, PushOutcome.LabelInUse _ ->
+                throw new AssertionError("The outcome=%s is not final".formatted(outcome));
         }
     }
 

@@ -24,6 +24,9 @@ public final class Workload {
     private static final double REPEAT_PROBABILITY = 0.15;
     private static final double CONFLICT_PROBABILITY = 0.1;
 
+    /// Above the ID of any push.
+    private static final long FIRST_TWO_PHASE_PAYLOAD_ID = 7_000_000;
+
     private record SentPayload(TableModel table, Payload payload) {}
 
     private final SimulatedCluster cluster;
@@ -33,6 +36,7 @@ public final class Workload {
     private boolean stopped;
     private int runningOperationCount;
     private int answeredReadCount;
+    private long nextTwoPhasePayloadId = FIRST_TWO_PHASE_PAYLOAD_ID;
 
     public Workload(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -49,6 +53,10 @@ public final class Workload {
         }
         for (int index = 0; index < READER_COUNT; index++) {
             repeatOperation(1200, this::readRandomTable);
+        }
+        if (random.nextInt(3) == 0) {
+            repeatOperation(800, this::loadInTwoPhases);
+            repeatOperation(800, this::loadInTwoPhases);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
         if (random.nextInt(3) == 0) {
@@ -123,6 +131,18 @@ public final class Workload {
         boolean paused =
                 cluster.getNode(nodeIds.get(replicaNumber)).getProcess().isPaused();
         return nodeIds.get(paused ? (replicaNumber + 1) % nodeIds.size() : replicaNumber);
+    }
+
+    private CompletableFuture<?> loadInTwoPhases() {
+        TableAdministrator.Table table = cluster.drawElement(administrator.getTables());
+        var payload = new Payload(nextTwoPhasePayloadId, 1 + random.nextInt(MAX_ROW_COUNT));
+        nextTwoPhasePayloadId += 2;
+        return new TwoPhaseLoad(
+                        cluster,
+                        table.model(),
+                        table.equals(administrator.getTables().getLast()),
+                        payload)
+                .start();
     }
 
     private SentPayload createPayload() {

@@ -1,0 +1,142 @@
+package io.cinder.coordinator.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.coordinator.transaction.OpenTransaction;
+import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps the pending segments of prepared transactions on every current and incoming replica. Confined to the event
+/// loop.
+///
+/// No publish event tells a replica that it lacks them. So the leader sends it the manifest, as a loader would, and
+/// the replica pulls the segments from its peers. A confirmation holds for one incarnation of the node.
+public final class PreparedPartRepairer implements LeaderTask {
+    private static final Logger LOG = LoggerFactory.getLogger(PreparedPartRepairer.class);
+
+    /// Like the repair of committed versions, this waits for bytes in flight. Most transactions commit sooner.
+    private static final long REPAIR_DELAY_MILLIS = 1000;
+
+    /// A pull that takes longer continues on the node, and the next request joins it.
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /// Bounds the requests that a paused node accumulates.
+    private static final int MAX_REQUESTS_PER_NODE = 64;
+
+    private record Confirmation(NodeIncarnation node, TabletId tabletId) {}
+
+    private final Scheduler scheduler;
+    private final Rpc rpc;
+    private final NodeRegistry nodes;
+    private final TabletDirectory tablets;
+    private final OpenTransactions transactions;
+    private final SetMultimap<TransactionId, Confirmation> confirmations = HashMultimap.create();
+    private final SetMultimap<NodeId, TransactionId> runningRequests = HashMultimap.create();
+    private long nextPassMillis;
+
+    public PreparedPartRepairer(
+            Scheduler scheduler, Rpc rpc, NodeRegistry nodes, TabletDirectory tablets, OpenTransactions transactions) {
+        this.scheduler = scheduler;
+        this.rpc = rpc;
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.transactions = transactions;
+    }
+
+    @Override
+    public List<Command<?>> planCommands(long logTimeMillis) {
+        if (logTimeMillis >= nextPassMillis) {
+            nextPassMillis = logTimeMillis + REPAIR_DELAY_MILLIS;
+            confirmations
+                    .keySet()
+                    .removeIf(id -> transactions.findTransaction(id).isEmpty());
+            transactions.getTransactions().stream()
+                    .filter(transaction -> transaction.isPrepared()
+                            && logTimeMillis
+                                            - requireNonNull(transaction.twoPhase())
+                                                    .changeLogTimeMillis()
+                                    >= REPAIR_DELAY_MILLIS)
+                    .forEach(this::repairParts);
+        }
+        return List.of();
+    }
+
+    /// Returns whether the node has confirmed its part of each transaction that was prepared by `logIndex`.
+    boolean holdsParts(NodeId nodeId, TabletId tabletId, long logIndex) {
+        return transactions
+                .streamTwoPhase(getTablet(tabletId).getTableDescriptor().id())
+                .filter(transaction -> transaction.isPrepared()
+                        && requireNonNull(transaction.twoPhase()).changeIndex() <= logIndex)
+                .filter(transaction -> !isConfirmed(transaction.id(), nodeId, tabletId))
+                .flatMap(transaction -> transaction.getRecordedManifests().stream())
+                .noneMatch(manifest -> manifest.tabletId().equals(tabletId));
+    }
+
+    private void repairParts(OpenTransaction transaction) {
+        Map<NodeId, List<Prepare.Confirmation>> partsByNode = new TreeMap<>();
+        for (TabletManifest manifest : transaction.getRecordedManifests()) {
+            TabletPlacement placement = getTablet(manifest.tabletId()).getPlacement();
+            TabletDescriptor tablet = placement.toDescriptor();
+            for (NodeId nodeId : Iterables.concat(tablet.replicaNodeIds(), tablet.incomingNodeIds())) {
+                if (!isConfirmed(transaction.id(), nodeId, tablet.id())) {
+                    partsByNode
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(new Prepare.Confirmation(manifest, placement.getHolderNodeIds()));
+                }
+            }
+        }
+        partsByNode.forEach((nodeId, parts) -> requestConfirmations(transaction.id(), nodes.getNode(nodeId), parts));
+    }
+
+    private void requestConfirmations(TransactionId id, NodeRecord node, List<Prepare.Confirmation> parts) {
+        Set<TransactionId> running = runningRequests.get(node.getId());
+        if (!node.isAlive() || running.size() >= MAX_REQUESTS_PER_NODE || !running.add(id)) {
+            return;
+        }
+        Futures.addCallback(
+                rpc.call(node.descriptor().address(), new Prepare(id, List.of(), parts), REQUEST_TIMEOUT)
+                        .whenComplete((_, _) -> running.remove(id)),
+                scheduler,
+                response -> response.confirmedTablets()
+                        .forEach(tablet ->
+                                confirmations.put(id, new Confirmation(response.incarnation(), tablet.tabletId()))),
+                failure -> LOG.debug(
+                        "nodeId={} did not confirm transactionId={}: {}", node.getId(), id, failure.getMessage()));
+    }
+
+    private boolean isConfirmed(TransactionId id, NodeId nodeId, TabletId tabletId) {
+        return confirmations.containsEntry(
+                id, new Confirmation(nodes.getNode(nodeId).descriptor().incarnation(), tabletId));
+    }
+
+    private TabletState getTablet(TabletId tabletId) {
+        return tablets.findTablet(tabletId).orElseThrow();
+    }
+}

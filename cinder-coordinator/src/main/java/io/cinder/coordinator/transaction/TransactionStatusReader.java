@@ -1,0 +1,97 @@
+package io.cinder.coordinator.transaction;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.label.LabelTable;
+import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.twophase.GetTransactionStatus;
+import io.cinder.protocol.twophase.TransactionSelector;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.twophase.TwoPhaseState;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// Describes open and closed transactions to two-phase clients. Confined to the event loop.
+public record TransactionStatusReader(
+        CatalogState catalog,
+        TabletDirectory tablets,
+        LabelTable labels,
+        OpenTransactions transactions,
+        TransactionHistory history) {
+    TransactionStatus readStatus(GetTransactionStatus request) {
+        return switch (request.selector()) {
+            case TransactionSelector.ById(TransactionId id) ->
+                findStatus(id)
+                        .filter(status -> status.databaseId().equals(request.databaseId()))
+                        .orElseThrow(() -> createNotFoundError(id));
+            case TransactionSelector.ByLabel(Label label) ->
+                findLabelHolder(request.databaseId(), label)
+                        .or(() -> history.findLastAttempt(request.databaseId(), label)
+                                .map(record -> describeRecord(record, null))
+                                .filter(status -> status.state() == LabelState.ABORTED))
+                        .orElseThrow(() -> new CinderException(
+                                ErrorCode.TRANSACTION_NOT_FOUND,
+                                "transaction with label [%s] not found".formatted(label)));
+        };
+    }
+
+    TransactionStatus getStatus(TransactionId id) {
+        return findStatus(id).orElseThrow(() -> createNotFoundError(id));
+    }
+
+    /// Returns the transaction that committed `label`, or else the oldest open one with it.
+    Optional<TransactionStatus> findLabelHolder(DatabaseId databaseId, Label label) {
+        return labels.findLoad(databaseId, label)
+                .map(load -> new TransactionStatus(
+                        load.transactionId(), databaseId, load.tableId(), LabelState.VISIBLE, null, null))
+                .or(() -> transactions.copyAttempts(databaseId, label).stream()
+                        .findFirst()
+                        .map(this::describeOpen));
+    }
+
+    private Optional<TransactionStatus> findStatus(TransactionId id) {
+        return transactions
+                .findTransaction(id)
+                .map(this::describeOpen)
+                .or(() -> history.findRecord(id).map(record -> describeRecord(record, null)));
+    }
+
+    private TransactionStatus describeOpen(OpenTransaction transaction) {
+        OpenTransaction.TwoPhase twoPhase = transaction.twoPhase();
+        return describeRecord(transaction.toOpenRecord(), twoPhase == null ? null : describeProgress(twoPhase.state()));
+    }
+
+    /// The table and the tablets exist, because [TwoPhaseConflicts] aborts a transaction when they are dropped.
+    private TransactionStatus.Progress describeProgress(TwoPhaseState state) {
+        return new TransactionStatus.Progress(
+                state,
+                catalog.findTable(state.commit().tableId()).orElseThrow().getLayoutVersion(),
+                state.commit().tablets().stream().map(this::describePart).toList());
+    }
+
+    private TransactionStatus.Part describePart(TabletManifest manifest) {
+        TabletPlacement placement =
+                tablets.findTablet(manifest.tabletId()).orElseThrow().getPlacement();
+        return new TransactionStatus.Part(manifest, placement.toDescriptor(), placement.getHolderNodeIds());
+    }
+
+    private static TransactionStatus describeRecord(
+            TransactionRecord record, TransactionStatus.@Nullable Progress progress) {
+        String abortReason = record.status() instanceof TransactionRecord.Aborted aborted ? aborted.reason() : null;
+        return new TransactionStatus(
+                record.id(), record.databaseId(), record.tableId(), record.getState(), abortReason, progress);
+    }
+
+    /// The Doris connectors parse this message.
+    private static CinderException createNotFoundError(TransactionId id) {
+        return new CinderException(ErrorCode.TRANSACTION_NOT_FOUND, "transaction [%s] not found".formatted(id));
+    }
+}

@@ -1,0 +1,159 @@
+package io.cinder.coordinator.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.twophase.BeginTwoPhase;
+import io.cinder.protocol.twophase.FinishWrite;
+import io.cinder.protocol.twophase.GetTransactionStatus;
+import io.cinder.protocol.twophase.PrepareTransaction;
+import io.cinder.protocol.twophase.RollBackTransaction;
+import io.cinder.protocol.twophase.StartWrite;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.twophase.TwoPhaseState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/// Applies the commands of a two-phase transaction other than its commit, which is an ordinary one. Confined to the
+/// event loop.
+///
+/// A command whose precondition does not hold changes nothing. Each returns the resulting status, so a repeated
+/// command learns what its first copy did.
+public final class TwoPhaseCommands {
+    /// Two checkpoints of each of 10,000 sink tasks. Their manifests take about 40 MB of heap at 32 tablets each.
+    private static final int MAX_TRANSACTION_COUNT = 20_000;
+
+    /// Each write adds a segment per tablet, and they all reach compaction at once. The largest push adds more.
+    private static final int MAX_WRITE_COUNT = 1000;
+
+    /// No payload has it, because algorithm versions start at 1.
+    private static final Fingerprint NO_PAYLOAD = new Fingerprint(0, 0, 0);
+
+    private final TransactionCommands commands;
+    private final OpenTransactions transactions;
+    private final TransactionStatusReader statuses;
+    private final LayoutCondition layoutCondition;
+    private final QuorumCheck quorumCheck;
+    private final NodeRegistry nodes;
+
+    public TwoPhaseCommands(NodeRegistry nodes, TransactionCommands commands, TransactionStatusReader statuses) {
+        this.nodes = nodes;
+        this.commands = commands;
+        this.statuses = statuses;
+        this.transactions = statuses.transactions();
+        this.layoutCondition = new LayoutCondition(statuses.catalog(), statuses.tablets());
+        this.quorumCheck = new QuorumCheck(nodes, statuses.tablets());
+    }
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addRead(GetTransactionStatus.class, statuses::readStatus);
+        handlers.addCommand(BeginTwoPhase.class, this::beginTransaction);
+        handlers.addCommand(StartWrite.class, this::startWrite);
+        handlers.addCommand(FinishWrite.class, this::finishWrite);
+        handlers.addCommand(PrepareTransaction.class, this::prepareTransaction);
+        handlers.addCommand(RollBackTransaction.class, this::rollBackTransaction);
+    }
+
+    private BeginTwoPhase.Response beginTransaction(BeginTwoPhase command) {
+        BeginTransaction begin = command.begin();
+        nodes.checkCurrent(begin.loader());
+        TableDescriptor table = commands.getTable(begin.tableId()).getDescriptor();
+        Optional<TransactionStatus> holder =
+                statuses.findLabelHolder(table.databaseId(), requireNonNull(begin.label()));
+        if (holder.isPresent()) {
+            return new BeginTwoPhase.Response(transactions.findByRequest(begin).isPresent(), holder.get());
+        }
+        if (transactions.getTwoPhaseCount() >= MAX_TRANSACTION_COUNT) {
+            throw new CinderException(
+                    ErrorCode.OVERLOADED,
+                    "The cluster already has the maximum of %d open two-phase transactions"
+                            .formatted(MAX_TRANSACTION_COUNT));
+        }
+        OpenTransaction transaction = commands.openTransaction(table.databaseId(), begin);
+        var emptyCommit = new CommitTransaction(
+                transaction.id(),
+                table.id(),
+                begin.label(),
+                table.getSchema().version(),
+                NO_PAYLOAD,
+                LoadCounters.ZERO,
+                List.of(),
+                List.of());
+        transactions.setTwoPhaseState(
+                transaction, new TwoPhaseState(emptyCommit, 0, command.writer(), false), command.idleTimeout());
+        return new BeginTwoPhase.Response(true, statuses.getStatus(transaction.id()));
+    }
+
+    private TransactionStatus startWrite(StartWrite command) {
+        nodes.checkCurrent(command.writer().loader());
+        return changeUnprepared(command.transactionId(), (transaction, twoPhase) -> {
+            if (!isIdleAfter(twoPhase.state(), command.writeCount())) {
+                return;
+            }
+            if (command.writeCount() >= MAX_WRITE_COUNT) {
+                throw new CinderException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "transactionId=%s already has the maximum of %d loads"
+                                .formatted(transaction.id(), MAX_WRITE_COUNT));
+            }
+            var writing = new TwoPhaseState(twoPhase.state().commit(), command.writeCount(), command.writer(), false);
+            transactions.setTwoPhaseState(transaction, writing, twoPhase.idleTimeout());
+        });
+    }
+
+    private TransactionStatus finishWrite(FinishWrite command) {
+        CommitTransaction commit = command.commit().withAcknowledgements(List.of());
+        return changeUnprepared(commit.transactionId(), (transaction, twoPhase) -> {
+            if (command.writer().equals(twoPhase.state().writer())) {
+                var idle = new TwoPhaseState(commit, twoPhase.state().writeCount() + 1, null, false);
+                layoutCondition
+                        .findViolation(transaction, commit)
+                        .ifPresentOrElse(
+                                violation -> transactions.abortTransaction(transaction, violation),
+                                () -> transactions.setTwoPhaseState(transaction, idle, twoPhase.idleTimeout()));
+            }
+        });
+    }
+
+    private TransactionStatus prepareTransaction(PrepareTransaction command) {
+        return changeUnprepared(command.transactionId(), (transaction, twoPhase) -> {
+            CommitTransaction commit = twoPhase.state().commit();
+            if (isIdleAfter(twoPhase.state(), command.writeCount())
+                    && quorumCheck.hasQuorum(commit.withAcknowledgements(command.acknowledgements()))) {
+                transactions.setTwoPhaseState(
+                        transaction, new TwoPhaseState(commit, command.writeCount(), null, true), command.timeout());
+            }
+        });
+    }
+
+    private TransactionStatus rollBackTransaction(RollBackTransaction command) {
+        String reason = "User '%s' aborted the transaction".formatted(command.userName());
+        transactions
+                .findTransaction(command.transactionId())
+                .ifPresent(transaction -> transactions.abortTransaction(transaction, reason));
+        return statuses.getStatus(command.transactionId());
+    }
+
+    private TransactionStatus changeUnprepared(
+            TransactionId id, BiConsumer<OpenTransaction, OpenTransaction.TwoPhase> change) {
+        transactions
+                .findTransaction(id)
+                .filter(transaction -> transaction.twoPhase() != null && !transaction.isPrepared())
+                .ifPresent(transaction -> change.accept(transaction, requireNonNull(transaction.twoPhase())));
+        return statuses.getStatus(id);
+    }
+
+    private static boolean isIdleAfter(TwoPhaseState state, int writeCount) {
+        return state.writer() == null && state.writeCount() == writeCount;
+    }
+}

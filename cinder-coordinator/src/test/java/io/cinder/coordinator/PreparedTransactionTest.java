@@ -1,0 +1,159 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.transaction.AbortTransaction;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.protocol.twophase.BeginTwoPhase;
+import io.cinder.protocol.twophase.FinishWrite;
+import io.cinder.protocol.twophase.PrepareTransaction;
+import io.cinder.protocol.twophase.StartWrite;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.twophase.WriterId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PreparedTransactionTest {
+    private static final int PREPARED_TIMEOUT_SECONDS = 200;
+
+    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
+    private final TableDescriptor table = cluster.createTable("sales", 1);
+    private final ScriptedNode loader = cluster.nodes.getFirst();
+    private final CommitTransaction commit = writeRow();
+    private final TransactionId id = commit.transactionId();
+
+    @Test
+    void outlivesItsLoaderLeaderAndLoadTimeoutUntilPreparedTimeout() {
+        assertThat(sendPrepare().state()).isEqualTo(LabelState.PREPARED);
+
+        loader.restart();
+        loader.silent = true;
+        cluster.group.electReloadedLeader();
+        cluster.call(new AbortTransaction(id, "Decided before the prepare"));
+        cluster.advanceSeconds(PREPARED_TIMEOUT_SECONDS - 20);
+        assertThat(cluster.readLabel(table, "batch").state()).isEqualTo(LabelState.PREPARED);
+
+        cluster.advanceSeconds(40);
+        assertThat(cluster.readLabel(table, "batch").state()).isEqualTo(LabelState.ABORTED);
+    }
+
+    @Test
+    void staysUnpreparedWithAcknowledgementsOfEarlierIncarnations() {
+        cluster.nodes.forEach(ScriptedNode::restart);
+
+        assertThat(sendPrepare().state()).isEqualTo(LabelState.PREPARE);
+    }
+
+    @Test
+    void runsOneWriteAtATimeAndAbortsWhenItsLoaderRestarts() {
+        ScriptedNode secondLoader = cluster.nodes.getLast();
+        var writer = new WriterId(secondLoader.incarnation, 1);
+        var otherWriter = new WriterId(loader.incarnation, 2);
+
+        assertThat(cluster.call(new StartWrite(id, 0, otherWriter))
+                        .progress()
+                        .state()
+                        .writer())
+                .isNull();
+        cluster.call(new StartWrite(id, 1, writer));
+        assertThat(cluster.call(new StartWrite(id, 1, otherWriter))
+                        .progress()
+                        .state()
+                        .writer())
+                .isEqualTo(writer);
+        assertThat(sendPrepare().state()).isEqualTo(LabelState.PREPARE);
+
+        secondLoader.restart();
+        assertThat(sendPrepare().state()).isEqualTo(LabelState.ABORTED);
+    }
+
+    @Test
+    void movesReplicaOnlyAsCurrentIncarnationsConfirmItsPendingSegments() {
+        sendPrepare();
+        var spare = new ScriptedNode(cluster, "node-4");
+        loader.silent = true;
+        cluster.advanceSeconds(30);
+        assertThat(readReplicaNodeIds()).contains(loader.getId());
+
+        List<Prepare> spareRequests = confirmParts(spare);
+        cluster.advanceSeconds(20);
+        assertThat(readReplicaNodeIds()).contains(spare.getId());
+        assertThat(loader.readAssignments().assignments()).hasSize(1);
+        assertThat(spareRequests).hasSize(1);
+
+        spare.restart();
+        cluster.nodes.subList(1, 3).forEach(this::confirmParts);
+        cluster.advanceSeconds(20);
+        assertThat(spareRequests).hasSize(2);
+        assertThat(spareRequests.getLast().confirmations().getFirst().sourceNodeIds())
+                .contains(loader.getId());
+        assertThat(loader.readAssignments().assignments()).isEmpty();
+    }
+
+    private CommitTransaction writeRow() {
+        var writer = new WriterId(loader.incarnation, 1);
+        BeginTransaction begin = cluster.createBegin(table, "batch");
+        TransactionId transactionId =
+                cluster.call(new BeginTwoPhase(begin, writer, null)).status().id();
+        TabletId tabletId = cluster.call(new CreatePartitions(transactionId, List.of(0L)))
+                .partitions()
+                .getFirst()
+                .tablets()
+                .getFirst()
+                .id();
+        var manifest = new CommitTransaction(
+                transactionId,
+                table.id(),
+                begin.label(),
+                1,
+                CoordinatorFixture.FINGERPRINT,
+                new LoadCounters(1, 0, 0, 10),
+                List.of(new TabletManifest(tabletId, 1, 1)),
+                List.of());
+        cluster.call(new FinishWrite(writer, manifest));
+        return CoordinatorFixture.acknowledgeBy(manifest, cluster.nodes);
+    }
+
+    private TransactionStatus sendPrepare() {
+        return cluster.call(
+                new PrepareTransaction(id, 1, commit.acknowledgements(), Duration.ofSeconds(PREPARED_TIMEOUT_SECONDS)));
+    }
+
+    /// Makes `node` confirm every manifest, and returns the list to which it adds its requests.
+    private List<Prepare> confirmParts(ScriptedNode node) {
+        List<Prepare> requests = new ArrayList<>();
+        node.process.getRpc().registerHandler(Prepare.class, request -> {
+            requests.add(request);
+            return CompletableFuture.completedFuture(new Prepare.Response(
+                    node.incarnation,
+                    request.confirmations().stream()
+                            .map(part ->
+                                    new Prepare.ConfirmedTablet(part.manifest().tabletId(), 1))
+                            .toList()));
+        });
+        return requests;
+    }
+
+    private List<NodeId> readReplicaNodeIds() {
+        return cluster.readTable(table)
+                .partitions()
+                .get(0L)
+                .descriptor()
+                .tablets()
+                .getFirst()
+                .replicaNodeIds();
+    }
+}

@@ -1,0 +1,223 @@
+package io.cinder.load.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.TransactionId;
+import io.cinder.load.pipeline.FingerprintHasher;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.twophase.BeginTwoPhase;
+import io.cinder.protocol.twophase.FinishWrite;
+import io.cinder.protocol.twophase.GetTransactionStatus;
+import io.cinder.protocol.twophase.PrepareTransaction;
+import io.cinder.protocol.twophase.RollBackTransaction;
+import io.cinder.protocol.twophase.StartWrite;
+import io.cinder.protocol.twophase.TransactionSelector;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.twophase.TwoPhaseState;
+import io.cinder.protocol.twophase.WriterId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Takes two-phase transactions through their steps. It belongs to the event loop.
+///
+/// It keeps nothing between steps. Each starts from a status that the coordinator gave, so any node can run it.
+public final class TwoPhaseTransactions {
+    /// Acknowledgements become stale only if a replica restarts or moves within one round trip.
+    private static final int MAX_PREPARE_ATTEMPT_COUNT = 5;
+
+    /// The exclusive right to add rows to a transaction.
+    ///
+    /// @param earlierState the state at the start of the write
+    public record Write(LoadTransaction transaction, TwoPhaseState earlierState) {}
+
+    private final TransactionContext context;
+    private final TransactionFactory factory;
+    private long lastWriterNumber;
+
+    TwoPhaseTransactions(TransactionContext context, TransactionFactory factory) {
+        this.context = context;
+        this.factory = factory;
+    }
+
+    /// Opens a transaction that waits for writes.
+    public CompletableFuture<BeginTwoPhase.Response> beginTransaction(
+            TransactionRequest request, @Nullable Duration idleTimeout) {
+        return sendBegin(request, null, idleTimeout);
+    }
+
+    /// Opens a transaction whose first write is running. The caller continues with [#openWrite].
+    public CompletableFuture<BeginTwoPhase.Response> beginWithWrite(TransactionRequest request) {
+        return sendBegin(request, createWriterId(), null);
+    }
+
+    public CompletableFuture<TransactionStatus> readStatus(String databaseName, TransactionSelector selector) {
+        return factory.resolveDatabase(databaseName)
+                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)));
+    }
+
+    /// Starts the next write of an idle transaction.
+    public CompletableFuture<Write> startWrite(TransactionStatus status) {
+        if (!isIdle(status)) {
+            return CompletableFuture.failedFuture(status.createRefusal("load into"));
+        }
+        WriterId writer = createWriterId();
+        return abortOnFailure(
+                        status.id(),
+                        context.callCoordinator(
+                                new StartWrite(status.id(), getState(status).writeCount(), writer)))
+                .thenCompose(started -> {
+                    if (started.progress() == null
+                            || !writer.equals(getState(started).writer())) {
+                        throw started.createRefusal("load into");
+                    }
+                    return openWrite(started);
+                });
+    }
+
+    /// Returns the write that this node has just started.
+    public CompletableFuture<Write> openWrite(TransactionStatus status) {
+        return abortOnFailure(status.id(), resumeTransaction(status))
+                .thenApply(transaction -> new Write(transaction, getState(status)));
+    }
+
+    /// Adds a write whose segments are on a majority to the transaction's manifest.
+    public CompletableFuture<TransactionStatus> finishWrite(
+            Write write, Fingerprint fingerprint, LoadCounters counters) {
+        TwoPhaseState earlier = write.earlierState();
+        CommitTransaction commit = write.transaction()
+                .createCommit(
+                        earlier.writeCount() == 0
+                                ? fingerprint
+                                : FingerprintHasher.combineFingerprints(
+                                        earlier.commit().fingerprint(), fingerprint),
+                        earlier.commit().counters().plus(counters));
+        return context.callCoordinator(new FinishWrite(requireNonNull(earlier.writer()), commit));
+    }
+
+    /// Stops a failed write and aborts its transaction, unless that is prepared. The write's segments have taken
+    /// indexes that the next write would use again. The result completes once the label is free.
+    public CompletableFuture<?> abortWrite(Write write, String reason) {
+        write.transaction().abort(reason);
+        return context.sendAbort(write.transaction().getId(), reason);
+    }
+
+    /// Prepares an idle transaction. The result is the status afterwards, whether or not it is `PREPARED`.
+    public CompletableFuture<TransactionStatus> prepareTransaction(TransactionStatus status, Duration timeout) {
+        return attemptPrepare(status, timeout, MAX_PREPARE_ATTEMPT_COUNT);
+    }
+
+    /// Commits a prepared transaction. The result is the status afterwards, whether or not it is `VISIBLE`.
+    public CompletableFuture<TransactionStatus> commitTransaction(TransactionStatus status) {
+        if (status.state() != LabelState.PREPARED) {
+            return CompletableFuture.completedFuture(status);
+        }
+        CommitTransaction commit = getState(status).commit();
+        return recoverFromRace(
+                status,
+                collectAcknowledgements(status)
+                        .thenCompose(transaction -> transaction.commit(commit.fingerprint(), commit.counters()))
+                        .thenCompose(outcome -> outcome instanceof CommitOutcome.Committed
+                                ? CompletableFuture.completedFuture(new TransactionStatus(
+                                        status.id(),
+                                        status.databaseId(),
+                                        status.tableId(),
+                                        LabelState.VISIBLE,
+                                        null,
+                                        null))
+                                : refreshStatus(status)));
+    }
+
+    /// Aborts an open transaction. The result is the status afterwards, which is `ABORTED` or `VISIBLE`.
+    public CompletableFuture<TransactionStatus> rollBackTransaction(TransactionStatus status, String userName) {
+        return status.state() == LabelState.VISIBLE || status.state() == LabelState.ABORTED
+                ? CompletableFuture.completedFuture(status)
+                : context.callCoordinator(new RollBackTransaction(status.id(), userName));
+    }
+
+    private CompletableFuture<BeginTwoPhase.Response> sendBegin(
+            TransactionRequest request, @Nullable WriterId writer, @Nullable Duration idleTimeout) {
+        return factory.callWithTable(
+                request,
+                table -> context.callCoordinator(
+                        new BeginTwoPhase(factory.createBegin(request, table.id()), writer, idleTimeout)));
+    }
+
+    private CompletableFuture<TransactionStatus> attemptPrepare(
+            TransactionStatus status, Duration timeout, int remainingAttemptCount) {
+        if (!isIdle(status)) {
+            return CompletableFuture.completedFuture(status);
+        }
+        if (remainingAttemptCount == 0) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.NO_QUORUM,
+                    "The replicas of transactionId=%s restarted or moved after each acknowledgement"
+                            .formatted(status.id())));
+        }
+        CompletableFuture<TransactionStatus> attempt = collectAcknowledgements(status)
+                .thenCompose(transaction -> context.callCoordinator(new PrepareTransaction(
+                        status.id(), getState(status).writeCount(), transaction.getAcknowledgements(), timeout)));
+        return recoverFromRace(status, attempt)
+                .thenCompose(next -> attemptPrepare(next, timeout, remainingAttemptCount - 1));
+    }
+
+    private CompletableFuture<LoadTransaction> collectAcknowledgements(TransactionStatus status) {
+        return resumeTransaction(status)
+                .thenCompose(transaction -> transaction.prepare(List.of()).thenApply(_ -> transaction));
+    }
+
+    private CompletableFuture<LoadTransaction> resumeTransaction(TransactionStatus status) {
+        TransactionStatus.Progress progress = requireNonNull(status.progress());
+        CommitTransaction commit = progress.state().commit();
+        return context.getTable(status.tableId(), progress.layoutVersion()).thenApply(table -> {
+            var transaction = new LoadTransaction(context, status.id(), table, commit.label());
+            transaction.restoreParts(progress.parts(), commit.counters().inputBytes());
+            return transaction;
+        });
+    }
+
+    /// Replicas cannot confirm a transaction that a concurrent request has closed, so a failure may hide an outcome.
+    private CompletableFuture<TransactionStatus> recoverFromRace(
+            TransactionStatus before, CompletableFuture<TransactionStatus> step) {
+        return step.exceptionallyCompose(failure -> refreshStatus(before).thenApply(after -> {
+            if (after.state() == before.state()) {
+                throw CinderException.from(failure);
+            }
+            return after;
+        }));
+    }
+
+    /// A write that may have started and will not finish would block the transaction until its timeout.
+    private <T> CompletableFuture<T> abortOnFailure(TransactionId id, CompletableFuture<T> step) {
+        return step.whenComplete((_, failure) -> {
+            if (failure != null) {
+                context.abortTransaction(id, CinderException.from(failure).getMessage());
+            }
+        });
+    }
+
+    private CompletableFuture<TransactionStatus> refreshStatus(TransactionStatus status) {
+        return context.callCoordinator(
+                new GetTransactionStatus(status.databaseId(), new TransactionSelector.ById(status.id())));
+    }
+
+    private WriterId createWriterId() {
+        return new WriterId(context.node().incarnation(), ++lastWriterNumber);
+    }
+
+    private static boolean isIdle(TransactionStatus status) {
+        return status.state() == LabelState.PREPARE
+                && status.progress() != null
+                && getState(status).writer() == null;
+    }
+
+    private static TwoPhaseState getState(TransactionStatus status) {
+        return requireNonNull(status.progress()).state();
+    }
+}

@@ -1,0 +1,11 @@
+package io.cinder.protocol.twophase;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.transaction.CommitTransaction;
+
+/// Ends the write of `writer`, if it is the running one.
+///
+/// @param commit the manifest of this write together with all earlier ones
+@TypeId(263)
+public record FinishWrite(WriterId writer, CommitTransaction commit) implements Command<TransactionStatus> {}

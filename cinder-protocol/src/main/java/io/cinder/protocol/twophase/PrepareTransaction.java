@@ -1,0 +1,19 @@
+package io.cinder.protocol.twophase;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.transaction.CommitTransaction;
+import java.time.Duration;
+import java.util.List;
+
+/// Makes the checks of a commit, and promises the client that the transaction can commit within `timeout`.
+///
+/// It has no effect unless the transaction is idle after `writeCount` writes and the acknowledgements are current.
+@TypeId(264)
+public record PrepareTransaction(
+        TransactionId transactionId,
+        int writeCount,
+        List<CommitTransaction.Acknowledgement> acknowledgements,
+        Duration timeout)
+        implements Command<TransactionStatus> {}

@@ -1,0 +1,9 @@
+package io.cinder.protocol.twophase;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+
+/// Aborts an open transaction for its client, even a prepared one. It has no effect on a committed one.
+@TypeId(265)
+public record RollBackTransaction(TransactionId transactionId, String userName) implements Command<TransactionStatus> {}

@@ -1,0 +1,45 @@
+package io.cinder.protocol.twophase;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A transaction as its client sees it.
+///
+/// @param abortReason not null if `state` is `ABORTED`
+/// @param progress not null if this is an open two-phase transaction
+public record TransactionStatus(
+        TransactionId id,
+        DatabaseId databaseId,
+        TableId tableId,
+        LabelState state,
+        @Nullable String abortReason,
+        @Nullable Progress progress) {
+    /// @param layoutVersion the node refreshes its cached table if that is older
+    public record Progress(TwoPhaseState state, long layoutVersion, List<Part> parts) {}
+
+    /// @param sourceNodeIds the nodes that may hold the segments, outgoing replicas included
+    public record Part(TabletManifest manifest, TabletDescriptor tablet, List<NodeId> sourceNodeIds) {}
+
+    /// Returns the error for an `operation` that the transaction's state does not allow.
+    public CinderException createRefusal(String operation) {
+        String cause = switch (state) {
+            case ABORTED -> "it was aborted: " + abortReason;
+            case VISIBLE -> "it has committed";
+            case PREPARED -> "it is prepared";
+            case PREPARE, UNKNOWN ->
+                progress == null ? "it is not a two-phase transaction" : "another request is loading rows into it";
+        };
+        return new CinderException(
+                state == LabelState.ABORTED ? ErrorCode.TRANSACTION_ABORTED : ErrorCode.INVALID_TRANSACTION_STATE,
+                "Cannot %s transactionId=%s: %s".formatted(operation, id, cause));
+    }
+}

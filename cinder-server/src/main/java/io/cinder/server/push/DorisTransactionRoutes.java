@@ -1,0 +1,97 @@
+package io.cinder.server.push;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.twophase.TransactionSelector;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.http.HttpExchange;
+import io.cinder.server.http.Router;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Locale;
+
+/// Serves `_stream_load_2pc`, the second phase of a Stream Load with `two_phase_commit: true`. Thread-safe.
+///
+/// The Doris connectors read each response as a map of strings, and match its message with regular expressions.
+public final class DorisTransactionRoutes {
+    private final TransactionGateway gateway;
+
+    public DorisTransactionRoutes(TransactionGateway gateway) {
+        this.gateway = gateway;
+    }
+
+    public void registerRoutes(Router router) {
+        for (String pattern : List.of("/api/{database}/_stream_load_2pc", "/api/{database}/{table}/_stream_load_2pc")) {
+            router.addRoute(HttpMethod.PUT, pattern, this::runOperation)
+                    .setErrorHandler(DorisTransactionRoutes::sendError);
+        }
+    }
+
+    private void runOperation(HttpExchange exchange) {
+        String operation = exchange.findHeader("txn_operation").orElse("");
+        String message = switch (operation.toLowerCase(Locale.ROOT)) {
+            case "commit" -> commitTransaction(authorizeTransaction(exchange));
+            case "abort" -> abortTransaction(exchange.getAccount(), authorizeTransaction(exchange));
+            default ->
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "Invalid option txn_operation='%s': expected commit or abort".formatted(operation));
+        };
+        exchange.sendJson(200, ImmutableMap.of("status", "Success", "msg", message));
+    }
+
+    private String commitTransaction(TransactionStatus before) {
+        if (before.state() == LabelState.VISIBLE) {
+            return "transaction [%s] is already visible, not pre-committed.".formatted(before.id());
+        }
+        TransactionStatus after = gateway.commitTransaction(before);
+        return switch (after.state()) {
+            case VISIBLE -> "transaction [%s] commit successfully.".formatted(after.id());
+            case ABORTED -> throw new CinderException(ErrorCode.TRANSACTION_ABORTED, describeAborted(after));
+            case UNKNOWN, PREPARE, PREPARED ->
+                throw new CinderException(
+                        ErrorCode.INVALID_TRANSACTION_STATE,
+                        "transaction [%s] is prepare, not pre-committed.".formatted(after.id()));
+        };
+    }
+
+    private String abortTransaction(UserAccount account, TransactionStatus before) {
+        gateway.rollBackTransaction(account, before);
+        return before.state() == LabelState.ABORTED
+                ? describeAborted(before)
+                : "transaction [%s] abort successfully.".formatted(before.id());
+    }
+
+    private TransactionStatus authorizeTransaction(HttpExchange exchange) {
+        TransactionSelector selector = exchange.findHeader("txn_id")
+                .map(DorisTransactionRoutes::parseTransactionId)
+                .or(() -> exchange.findHeader("label").map(Label::parse).map(TransactionSelector.ByLabel::new))
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.INVALID_OPTION, "The header 'txn_id' or 'label' is required"));
+        return gateway.authorizeTransaction(exchange.getAccount(), exchange.getPathParameter("database"), selector);
+    }
+
+    private static TransactionSelector parseTransactionId(String text) {
+        Long id = Longs.tryParse(text);
+        if (id == null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION, "Invalid option txn_id='%s': expected an integer".formatted(text));
+        }
+        return new TransactionSelector.ById(new TransactionId(id));
+    }
+
+    private static String describeAborted(TransactionStatus status) {
+        return "transaction [%s] is already aborted. abort reason: %s".formatted(status.id(), status.abortReason());
+    }
+
+    private static void sendError(HttpExchange exchange, CinderException error) {
+        exchange.sendJson(
+                200, ImmutableMap.of("status", "Fail", "msg", error.getMessage(), "errorCode", error.getCode()));
+    }
+}

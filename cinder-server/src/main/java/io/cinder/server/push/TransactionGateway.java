@@ -1,0 +1,73 @@
+package io.cinder.server.push;
+
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.Loader;
+import io.cinder.load.transaction.TransactionRequest;
+import io.cinder.load.transaction.TwoPhaseTransactions;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.twophase.BeginTwoPhase;
+import io.cinder.protocol.twophase.TransactionSelector;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.user.Grant;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.protocol.user.UserAccount;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Runs the steps of two-phase transactions for HTTP handlers, and checks their privileges. Thread-safe; its methods
+/// block.
+public final class TransactionGateway {
+    private final Scheduler scheduler;
+    private final MetadataClient metadata;
+    private final TwoPhaseTransactions transactions;
+
+    public TransactionGateway(Loader loader) {
+        this.scheduler = loader.node().environment().scheduler();
+        this.metadata = loader.node().metadata();
+        this.transactions = loader.transactions().getTwoPhaseTransactions();
+    }
+
+    BeginTwoPhase.Response beginTransaction(
+            UserAccount account, TransactionRequest request, @Nullable Duration idleTimeout) {
+        account.checkPrivilege(Privilege.LOAD, request.databaseName(), request.tableName());
+        return awaitStep(() -> transactions.beginTransaction(request, idleTimeout));
+    }
+
+    /// Returns the status that the other methods take, if `account` may load into the transaction's table.
+    TransactionStatus authorizeTransaction(UserAccount account, String databaseName, TransactionSelector selector) {
+        account.checkAnyPrivilege(databaseName);
+        TransactionStatus status = awaitStep(() -> transactions.readStatus(databaseName, selector));
+        String tableName = metadata.getCachedCatalog()
+                .findTable(status.tableId())
+                .map(TableDescriptor::getName)
+                .orElse(Grant.ALL);
+        account.checkPrivilege(Privilege.LOAD, databaseName, tableName);
+        return status;
+    }
+
+    TransactionStatus prepareTransaction(TransactionStatus status, Duration timeout) {
+        return awaitStep(() -> transactions.prepareTransaction(status, timeout));
+    }
+
+    TransactionStatus commitTransaction(TransactionStatus status) {
+        return awaitStep(() -> transactions.commitTransaction(status));
+    }
+
+    /// Returns once the label is free, or throws if the transaction has committed.
+    void rollBackTransaction(UserAccount account, TransactionStatus status) {
+        TransactionStatus closed = awaitStep(() -> transactions.rollBackTransaction(status, account.name()));
+        if (closed.state() != LabelState.ABORTED) {
+            // Not Doris's "transaction [N] is already ...", which its connectors take for a successful abort.
+            throw closed.createRefusal("abort");
+        }
+    }
+
+    private <T> T awaitStep(Supplier<CompletableFuture<T>> step) {
+        return Futures.awaitResult(Futures.callOnEventLoop(scheduler, step));
+    }
+}

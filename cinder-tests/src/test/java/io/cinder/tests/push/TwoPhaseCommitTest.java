@@ -1,0 +1,222 @@
+package io.cinder.tests.push;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.cli.support.RawHttpClient;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.Waits;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ExtendWith(SharedCluster.class)
+class TwoPhaseCommitTest {
+    private final TestCluster cluster;
+    private final TwoPhaseClient client;
+
+    TwoPhaseCommitTest(TestCluster cluster) {
+        this.cluster = cluster;
+        this.client = TwoPhaseClient.createWithTable(cluster);
+    }
+
+    @Test
+    void hidesPreparedRowsWithoutDelayingOtherLoadsUntilAnotherNodeCommits() {
+        long id = client.precommitBatch(0, 1);
+        assertThat(Batches.getStatus(cluster.sendRequest(0, Batches.createPush(client.database(), 2))))
+                .isEqualTo("Success");
+        assertThat(client.readBatchIds()).containsExactly(2);
+        assertThat(client.getLabelState("batch-1")).isEqualTo("PREPARED");
+
+        assertThat(client.sendSecondPhase(1, "commit", id))
+                .isEqualTo("Success: transaction [%d] commit successfully.", id);
+        assertThat(client.sendSecondPhase(2, "commit", id))
+                .isEqualTo("Success: transaction [%d] is already visible, not pre-committed.", id);
+        assertThat(client.sendSecondPhase(3, "abort", id)).startsWith("Fail").doesNotContain("is already");
+        assertThat(Batches.getStatus(cluster.sendRequest(0, Batches.createPush(client.database(), 1))))
+                .isEqualTo("Label Already Exists");
+        assertThat(client.sendPrecommit(0, "batch-1", "")
+                        .get("ExistingJobStatus")
+                        .asText())
+                .isEqualTo("FINISHED");
+        assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void reservesLabelUntilAbort() {
+        long id = client.precommitBatch(0, 1);
+
+        JsonNode duplicate = client.sendPrecommit(1, "batch-1", "");
+        assertThat(duplicate.get("ExistingJobStatus").asText()).isEqualTo("PRECOMMITTED");
+        assertThat(duplicate.get("TwoPhaseCommit").textValue()).isEqualTo("true");
+        assertThat(duplicate.get("Message").asText())
+                .startsWith("Label [batch-1] has already been used, relate to txn [" + id + "]");
+        assertThat(cluster.sendRequest(2, Batches.createPush(client.database(), 1))
+                        .body())
+                .contains("LABEL_IN_USE");
+
+        assertThat(client.sendSecondPhase(3, "abort", id)).startsWith("Success");
+        long retryId = client.precommitBatch(1, 1);
+        assertThat(client.sendSecondPhase(0, "abort", id))
+                .startsWith("Success: transaction [" + id + "] is already aborted");
+        assertThat(client.sendSecondPhase(0, "commit", id))
+                .startsWith("Fail: transaction [" + id + "] is already aborted");
+        assertThat(client.sendSecondPhase(0, "commit", retryId)).startsWith("Success");
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE TABLE items",
+                "ALTER TABLE items DROP PARTITION p20270101",
+                "DROP TABLE items",
+                "DROP DATABASE {database}"
+            })
+    void refusesConflictingDdlUnlessForced(String template) {
+        String statement = template.replace("{database}", client.database());
+        long id = client.precommitBatch(0, 1);
+
+        assertThatThrownBy(() -> cluster.getClient().executeStatement(client.database(), statement))
+                .hasMessageContainingAll("batch-1", "FORCE");
+        assertThat(client.getLabelState("batch-1")).isEqualTo("PREPARED");
+
+        cluster.getClient().executeStatement(client.database(), statement + " FORCE");
+        assertThat(client.sendSecondPhase(1, "commit", id)).startsWith("Fail");
+    }
+
+    @Test
+    void commitsLoadsThatReachedDifferentNodesAtomically() {
+        assertThat(client.sendStep(0, "begin", "a")).isEqualTo("OK");
+        assertThat(client.sendStep(1, "begin", "a")).isEqualTo("LABEL_ALREADY_EXISTS");
+        assertThat(client.loadBatch(1, "a", 1)).isEqualTo("OK");
+        assertThat(client.loadBatch(2, "a", 2)).isEqualTo("OK");
+        assertThat(client.sendRequest(3, client.createStep("prepare", "a", ""))
+                        .get("NumberLoadedRows")
+                        .asInt())
+                .isEqualTo(2 * Batches.ROW_COUNT);
+        assertThat(client.loadBatch(2, "a", 3)).isEqualTo("FAILED");
+        assertThat(client.readBatchIds()).isEmpty();
+
+        assertThat(client.sendStep(0, "commit", "a")).isEqualTo("OK");
+        assertThat(client.sendStep(1, "commit", "a")).isEqualTo("OK");
+        assertThat(client.sendStep(2, "rollback", "a")).isEqualTo("FAILED");
+        assertThat(client.sendStep(2, "prepare", "unused")).isEqualTo("TXN_NOT_EXISTS");
+        assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void commitsWithoutPrepareAcrossSchemaChange() {
+        client.sendStep(0, "begin", "a");
+        client.loadBatch(1, "a", 1);
+        cluster.getClient()
+                .executeStatement(client.database(), "ALTER TABLE items ADD COLUMN quantity INT DEFAULT '1'");
+        client.sendRequest(1, client.createStep("load", "a", "2,0,2027-01-01,50\n"));
+
+        assertThat(client.sendStep(2, "commit", "a")).isEqualTo("OK");
+        assertThat(cluster.queryRows(client.database(), "SELECT COUNT(*), SUM(quantity) FROM items"))
+                .containsExactly("101|150");
+    }
+
+    @Test
+    void abortsWholeTransactionWhenOneLoadFails() {
+        client.sendStep(0, "begin", "a");
+        client.loadBatch(1, "a", 1);
+
+        assertThat(client.sendRequest(2, client.createStep("load", "a", "x,y,z\n"))
+                        .get("ErrorCode")
+                        .asText())
+                .isEqualTo("INVALID_ROW");
+        assertThat(client.getLabelState("a")).isEqualTo("ABORTED");
+        assertThat(client.sendStep(3, "commit", "a")).isEqualTo("FAILED");
+        assertThat(client.readBatchIds()).isEmpty();
+    }
+
+    @Test
+    void freesLabelOnCancelAndOnEachTimeout() {
+        client.sendStep(0, "begin", "cancelled");
+        client.sendRequest(
+                1,
+                new RawRequest(
+                        "POST",
+                        "/api/" + client.database() + "/items/_cancel?label=cancelled",
+                        Map.of(),
+                        ByteBuffer.allocate(0)));
+        client.sendRequest(0, client.createStep("begin", "idle", "").withHeader("idle_transaction_timeout", "1"));
+        client.sendRequest(0, client.createStep("begin", "slow", "").withHeader("timeout", "1"));
+        client.sendStep(0, "begin", "prepared");
+        client.sendRequest(0, client.createStep("prepare", "prepared", "").withHeader("prepared_timeout", "1"));
+
+        for (String label : List.of("cancelled", "idle", "slow", "prepared")) {
+            Waits.waitUntil(
+                    label + " is aborted",
+                    TestCluster.TIMEOUT,
+                    () -> client.getLabelState(label).equals("ABORTED"));
+            assertThat(client.sendStep(2, "begin", label)).isEqualTo("OK");
+        }
+    }
+
+    @Test
+    void requiresLoadPrivilegeOnTheTableOfTheTransaction() {
+        String user = "loader_" + client.database();
+        for (String statement : List.of(
+                Batches.CREATE_TABLE.replace("items", "other"),
+                "CREATE USER " + user + " IDENTIFIED BY 'long-enough-password'",
+                "GRANT LOAD ON " + client.database() + ".other TO " + user)) {
+            cluster.getClient().executeStatement(client.database(), statement);
+        }
+        String authorization =
+                "Basic " + Base64.getEncoder().encodeToString((user + ":long-enough-password").getBytes(UTF_8));
+        long id = client.precommitBatch(0, 1);
+        client.sendStep(0, "begin", "a");
+
+        try (var userClient = new RawHttpClient(cluster.getNodes().get(1).getHttpUrl(), authorization)) {
+            for (RawRequest request : List.of(
+                    client.createSecondPhase("commit", id),
+                    client.createSecondPhase("abort", id),
+                    client.createStep("begin", "b", ""),
+                    client.createStep("load", "a", ""),
+                    client.createStep("commit", "a", "").withHeader("table", "other"))) {
+                assertThat(userClient.sendRequest(request, TestCluster.TIMEOUT).body())
+                        .contains("ACCESS_DENIED");
+            }
+            RawRequest misdirectedLoad = client.createStep("load", "a", "").withHeader("table", "other");
+            assertThat(userClient
+                            .sendRequest(misdirectedLoad, TestCluster.TIMEOUT)
+                            .body())
+                    .contains("did not begin on table 'other'");
+        }
+        assertThat(TwoPhaseClient.createWithTable(cluster).sendSecondPhase(0, "commit", id))
+                .isEqualTo("Fail: transaction [%d] not found", id);
+        assertThat(client.getLabelState("batch-1")).isEqualTo("PREPARED");
+    }
+
+    @Test
+    void answersTheStartUpRequestsOfConnectors() {
+        JsonNode schema = client.sendRequest(0, RawRequest.ofGet("/api/" + client.database() + "/items/_schema"));
+
+        assertThat(schema.at("/data/keysType").asText()).isEqualTo("DUP_KEYS");
+        assertThat(schema.findValuesAsText("type")).containsExactly("INT", "INT", "DATE");
+        assertThat(client.sendRequest(0, RawRequest.ofGet("/api/backends?is_alive=true"))
+                        .findValuesAsText("http_port"))
+                .containsExactlyInAnyOrderElementsOf(cluster.getNodes().stream()
+                        .map(node -> String.valueOf(node.getHttpUrl().getPort()))
+                        .toList());
+        assertThat(client.sendRequest(0, RawRequest.ofGet("/api/bootstrap"))
+                        .get("msg")
+                        .asText())
+                .isEqualTo("success");
+        assertThat(cluster.queryRows(client.database(), "select current_version() as ver;")
+                        .getFirst())
+                .matches("\\d+\\.\\d+\\.\\d+.*");
+    }
+}
