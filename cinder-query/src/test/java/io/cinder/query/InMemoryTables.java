@@ -60,6 +60,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     private final Map<TabletId, List<Segment>> segments = new TreeMap<>();
     private final AtomicInteger openSnapshotCount = new AtomicInteger();
     private Catalog cachedCatalog = Catalog.EMPTY;
+    private boolean corruptsNextRead;
+    private int corruptionReportCount;
     private long catalogVersion;
     private long lastTransactionId = 100;
 
@@ -103,7 +105,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                             .tablets()
                             .get(encoded.bucketIndex())
                             .id())
-                    .add(Segment.open(SegmentSource.of(encoded.bytes())).bindVersion(version, transactionId));
+                    .add(Segment.open(new CorruptibleSource(SegmentSource.of(encoded.bytes())))
+                            .bindVersion(version, transactionId));
         }
         return transactionId;
     }
@@ -161,6 +164,15 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                 new PartitionDescriptor(new PartitionId(segments.size()), key, tablets), new long[bucketCount]);
     }
 
+    /// Flips a bit in the next range that any node reads from a load segment.
+    void corruptNextRead() {
+        corruptsNextRead = true;
+    }
+
+    int getCorruptionReportCount() {
+        return corruptionReportCount;
+    }
+
     int getOpenSnapshotCount() {
         return openSnapshotCount.get();
     }
@@ -176,7 +188,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
 
             @Override
             public void reportCorruption(SegmentSelection selection) {
-                throw new AssertionError("Corrupt segment in tabletId=" + tabletId);
+                corruptionReportCount++;
             }
 
             @Override
@@ -217,5 +229,31 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     @Override
     public List<NodeDescriptor> getCachedNodes() {
         return nodes;
+    }
+
+    private final class CorruptibleSource implements SegmentSource {
+        private final SegmentSource source;
+
+        CorruptibleSource(SegmentSource source) {
+            this.source = source;
+        }
+
+        @Override
+        public long getSizeBytes() {
+            return source.getSizeBytes();
+        }
+
+        @Override
+        public ByteBuffer readRange(long offset, int length) {
+            ByteBuffer range = source.readRange(offset, length);
+            if (!corruptsNextRead) {
+                return range;
+            }
+            corruptsNextRead = false;
+            return ByteBuffer.allocate(length)
+                    .put(range)
+                    .put(0, (byte) (range.get(0) ^ 1))
+                    .flip();
+        }
     }
 }

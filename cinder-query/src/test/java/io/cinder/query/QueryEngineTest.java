@@ -108,17 +108,58 @@ class QueryEngineTest {
     void checksAccessToSubqueryTableWhenPlanIsCached() {
         String sql = "SELECT (SELECT MAX(value) FROM t)";
         assertThat(cluster.queryRows(sql)).containsExactly("299");
-        var restricted = new QuerySession(
-                "db",
-                "guest",
-                ZoneOffset.UTC,
-                null,
-                session.timeout(),
-                (database, table) -> {
-                    throw new CinderException(ErrorCode.ACCESS_DENIED, database + "." + table);
-                },
-                new QueryCancellation());
-        assertThatThrownBy(() -> cluster.queryRows(sql, restricted)).hasMessage("db.t");
+        assertThatThrownBy(() -> cluster.queryRows(sql, createUnprivilegedSession()))
+                .hasMessage("db.t");
+    }
+
+    @Test
+    void revealsNoTableOrColumnWithoutPrivilege() {
+        QuerySession restricted = createUnprivilegedSession();
+        for (String sql : List.of(
+                "SELECT missing FROM t",
+                "SELECT * FROM db.t GROUP BY day",
+                "WITH t AS (SELECT missing FROM t) SELECT 1 FROM t",
+                "SELECT EXISTS (SELECT missing FROM t)")) {
+            assertThatThrownBy(() -> cluster.queryRows(sql, restricted)).as(sql).hasMessage("db.t");
+        }
+        assertThatThrownBy(() -> cluster.queryRows("SELECT 1 FROM missing", restricted))
+                .hasMessage("db.missing");
+        assertThat(cluster.queryRows("WITH t AS (SELECT 1 AS one) SELECT * FROM t", restricted))
+                .containsExactly("1");
+    }
+
+    @Test
+    void omitsTransactionColumnFromStar() {
+        assertThat(cluster.queryRows("SELECT * FROM t WHERE _txn_id > 0 ORDER BY _txn_id, 1 LIMIT 1"))
+                .containsExactly("0|2027-01-01");
+        assertThat(cluster.queryRows("SELECT * FROM (SELECT _txn_id, t.* FROM t) x WHERE value = 0"))
+                .containsExactly("101|0|2027-01-01");
+        assertThat(cluster.queryRows("SELECT * FROM t a JOIN t b USING (value) WHERE a._txn_id > 0 AND a.value = 0"))
+                .containsExactly("0|2027-01-01|2027-01-01");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT a._txn_id FROM t a NATURAL JOIN t b"))
+                .hasMessageContaining("NATURAL");
+    }
+
+    @Test
+    void failsOnInvalidConstantOnlyIfItsBranchIsTaken() {
+        String sql =
+                "SELECT SUM(CASE WHEN value < %d THEN CAST('x' AS INT) + (9223372036854775807 + 1) ELSE 1 END) FROM t";
+        assertThat(cluster.queryRows(sql.formatted(0))).containsExactly("300");
+        assertThatThrownBy(() -> cluster.queryRows(sql.formatted(1))).hasMessageContaining("value='x'");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT 1 FROM t WHERE value < 0 AND day = 'x'"))
+                .hasMessageContaining("value='x'");
+    }
+
+    @Test
+    void acceptsNumberAsCondition() {
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 1")).containsExactly("300");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 0")).containsExactly("0");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 1 AND value < 5"))
+                .containsExactly("5");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE value % 3 HAVING COUNT(*)"))
+                .containsExactly("200");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t a JOIN t b ON 1 WHERE a.value"))
+                .containsExactly("89700");
     }
 
     @Test
@@ -150,6 +191,19 @@ class QueryEngineTest {
                 .hasMessageContaining("more than one row");
         assertThatThrownBy(() -> cluster.queryRows("SELECT 1 = ALL (SELECT value FROM t)"))
                 .hasMessageContaining("not supported");
+    }
+
+    private QuerySession createUnprivilegedSession() {
+        return new QuerySession(
+                "db",
+                "guest",
+                ZoneOffset.UTC,
+                null,
+                session.timeout(),
+                (database, table) -> {
+                    throw new CinderException(ErrorCode.ACCESS_DENIED, database + "." + table);
+                },
+                new QueryCancellation());
     }
 
     private TransactionId loadRange(long start, long end) {

@@ -3,21 +3,28 @@ package io.cinder.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
+import io.cinder.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ScanFaultTest {
     private static final String TOTALS_QUERY = "SELECT COUNT(*), SUM(id) FROM t";
     private static final String TOTALS = "1000|499500";
-    private static final QueryConfig SMALL_PAGES =
-            new QueryConfig(1 << 24, 1 << 24, new ScanConfig(1 << 20, 100, 100), RoutingConfig.DEFAULT);
+
+    /// The rows of `SELECT id` exceed the combined limit, so that scan is split.
+    private static final RoutingConfig SPLITTING = RoutingConfig.DEFAULT.withResultLimits(200, 1 << 20);
+
+    private static final RoutingConfig STREAMING = RoutingConfig.DEFAULT.withResultLimits(1, 1);
 
     @Test
     void answersWhenOneNodeIsPausedAndAnotherIsKilled() {
@@ -58,7 +65,7 @@ class ScanFaultTest {
 
     @Test
     void releasesSnapshotsWhenResultIsClosedEarly() {
-        SimulatedQueryCluster cluster = createCluster(1);
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
         try (QueryResult result =
                 cluster.engine.executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(null))) {
             result.readBatch();
@@ -67,11 +74,76 @@ class ScanFaultTest {
         assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
     }
 
+    @Test
+    void returnsEachRowOnceWhenNodeStopsAfterAnyPage() {
+        for (int frameCount = 1; frameCount < 24; frameCount++) {
+            for (Consumer<SimulatedProcess> fault :
+                    List.<Consumer<SimulatedProcess>>of(SimulatedProcess::pause, SimulatedProcess::kill)) {
+                SimulatedQueryCluster cluster = createCluster(frameCount);
+                SimulatedProcess node = cluster.processes.get(1);
+                var remainingCount = new AtomicInteger(frameCount);
+                cluster.simulation.getNetwork().setFrameFilter(frame -> {
+                    if (frame.source().equals(node.getAddress()) && remainingCount.decrementAndGet() == 0) {
+                        cluster.simulation.schedule(Duration.ZERO, () -> fault.accept(node));
+                    }
+                    return true;
+                });
+                assertThat(cluster.queryRows("SELECT id FROM t"))
+                        .as("frameCount=%d", frameCount)
+                        .hasSize(1000)
+                        .doesNotHaveDuplicates();
+            }
+        }
+    }
+
+    @Test
+    void returnsEachRowOnceWhenMessagesAreLostOrDuplicated() {
+        for (int seed = 0; seed < 30; seed++) {
+            SimulatedQueryCluster cluster = createCluster(seed);
+            cluster.simulation.getNetwork().setLossProbability(0.05);
+            cluster.simulation.getNetwork().setDuplicationProbability(0.2);
+            assertThat(cluster.queryRows("SELECT id FROM t"))
+                    .as("seed=%d", seed)
+                    .hasSize(1000)
+                    .doesNotHaveDuplicates();
+            assertThat(cluster.queryRows(TOTALS_QUERY)).as("seed=%d", seed).containsExactly(TOTALS);
+        }
+    }
+
+    @Test
+    void streamsTabletsThatExceedBuffer() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void countsBufferedPagesAsQueryMemory() {
+        assertThatThrownBy(() -> createCluster(1, 6000, RoutingConfig.DEFAULT).queryRows("SELECT id FROM t"))
+                .hasMessageContaining("maxQueryMemoryBytes=6000");
+        SimulatedQueryCluster cluster = createCluster(1, 6000, SPLITTING);
+        assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000);
+        assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isZero();
+    }
+
+    @Test
+    void reportsCorruptSegmentAndReadsAnotherReplica() {
+        SimulatedQueryCluster cluster = createCluster(1);
+        cluster.tables.corruptNextRead();
+        assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(TOTALS);
+        assertThat(cluster.tables.getCorruptionReportCount()).isEqualTo(1);
+    }
+
     private static SimulatedQueryCluster createCluster(long seed) {
-        var cluster = new SimulatedQueryCluster(seed, SMALL_PAGES);
+        return createCluster(seed, 1 << 24, SPLITTING);
+    }
+
+    /// Each tablet has four segments, and its rows take several pages.
+    private static SimulatedQueryCluster createCluster(long seed, long maxQueryMemoryBytes, RoutingConfig routing) {
+        var cluster = new SimulatedQueryCluster(
+                seed, new QueryConfig(1 << 24, maxQueryMemoryBytes, new ScanConfig(1 << 20, 100, 100), routing));
         cluster.tables.createTable("CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 16");
-        cluster.tables.loadRows(
-                "t", LongStream.range(0, 1000).mapToObj(List::of).toList());
+        Lists.partition(LongStream.range(0, 1000).mapToObj(List::of).toList(), 250)
+                .forEach(rows -> cluster.tables.loadRows("t", rows));
         return cluster;
     }
 }

@@ -11,6 +11,7 @@ import io.cinder.query.engine.QueryConfig;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class SimulatedQueryCluster {
     final List<SimulatedProcess> processes;
     final InMemoryTables tables;
     final QueryEngine engine;
+    private final List<PrometheusRegistry> registries = new ArrayList<>();
     private boolean isSimulating;
 
     SimulatedQueryCluster(long seed, QueryConfig config) {
@@ -72,6 +74,16 @@ final class SimulatedQueryCluster {
         }
     }
 
+    double sumGauges(String name) {
+        return registries.stream()
+                .flatMap(registry -> registry.scrape().stream())
+                .filter(metric -> metric.getMetadata().getName().equals(name))
+                .mapToDouble(metric ->
+                        ((GaugeSnapshot) metric).getDataPoints().getFirst().getValue())
+                .reduce(Double::sum)
+                .orElseThrow();
+    }
+
     private QueryEngine createEngine(SimulatedProcess process, QueryConfig config) {
         Environment simulated = process.getEnvironment();
         var environment = new Environment(
@@ -80,11 +92,12 @@ final class SimulatedQueryCluster {
                 simulated.disk(),
                 simulated.wallClock(),
                 simulated.random());
+        registries.add(new PrometheusRegistry());
         return new DistributedQueryEngine(
                 new NodeContext(environment, null, process.getRpc(), null, tables, 0),
                 tables,
                 config,
-                new PrometheusRegistry());
+                registries.getLast());
     }
 
     /// Runs the simulation on the query's thread, so that the query never has to block.

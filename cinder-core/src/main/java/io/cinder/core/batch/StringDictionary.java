@@ -2,6 +2,9 @@ package io.cinder.core.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /// A list of UTF-8 strings in one byte array. Not thread-safe.
@@ -10,6 +13,8 @@ import java.util.Arrays;
 /// arbitrary content follow the last entry, so a kernel can load whole words without a tail loop.
 public final class StringDictionary {
     public static final int PADDING_BYTES = 16;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes = new byte[PADDING_BYTES];
     private int[] offsets = new int[1];
@@ -49,6 +54,21 @@ public final class StringDictionary {
         return entryCount++;
     }
 
+    /// Appends an entry of `source`. Two word moves cost less than the call that copies a short string.
+    public void copyEntry(StringDictionary source, int sourceCode) {
+        int length = source.getLength(sourceCode);
+        int offset = source.offsets[sourceCode];
+        if (length > PADDING_BYTES) {
+            addEntry(source.bytes, offset, length);
+            return;
+        }
+        int start = offsets[entryCount];
+        ensureCapacity(entryCount + 1, start + length);
+        WORDS.set(bytes, start, source.getWord(offset));
+        WORDS.set(bytes, start + Long.BYTES, source.getWord(offset + Long.BYTES));
+        offsets[++entryCount] = start + length;
+    }
+
     /// Grows the arrays for `totalEntryCount` entries of `totalSizeBytes` in all, keeping their contents.
     public void ensureCapacity(int totalEntryCount, int totalSizeBytes) {
         if (totalEntryCount >= offsets.length) {
@@ -74,7 +94,29 @@ public final class StringDictionary {
                 other.offsets[otherCode + 1]);
     }
 
+    /// Faster than [#compareEntry] for short strings.
+    public boolean isEntryEqual(int code, StringDictionary other, int otherCode) {
+        int length = getLength(code);
+        if (length != other.getLength(otherCode)) {
+            return false;
+        }
+        if (length > 2 * Long.BYTES) {
+            return compareEntry(code, other, otherCode) == 0;
+        }
+        int offset = offsets[code];
+        int otherOffset = other.offsets[otherCode];
+        long difference = getWord(offset) ^ other.getWord(otherOffset);
+        int tailOffset = length - Long.BYTES;
+        return tailOffset < 0
+                ? Long.numberOfTrailingZeros(difference) >= Byte.SIZE * length
+                : difference == 0 && getWord(offset + tailOffset) == other.getWord(otherOffset + tailOffset);
+    }
+
     public void clear() {
         entryCount = 0;
+    }
+
+    private long getWord(int offset) {
+        return (long) WORDS.get(bytes, offset);
     }
 }

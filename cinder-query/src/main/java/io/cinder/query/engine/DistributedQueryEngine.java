@@ -76,7 +76,8 @@ public final class DistributedQueryEngine implements QueryEngine {
         environment = node.environment();
         metadata = node.metadata();
         memoryPool = new QueryMemoryPool(config.maxTotalMemoryBytes(), config.maxQueryMemoryBytes());
-        router = new ScanRouter(environment, node.rpc(), metadata::findCachedNode, config.routing(), registry);
+        router = new ScanRouter(
+                environment, node.rpc(), metadata::findCachedNode, config.routing(), memoryPool, registry);
         new ScanService(environment, replicas, config.scan(), memoryPool, registry).registerHandlers(node.rpc());
         durations = Histogram.builder()
                 .name("cinder_query_duration_seconds")
@@ -85,7 +86,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("cinder_query_memory_bytes")
-                .help("Memory of hash tables and sort buffers")
+                .help("Memory of hash tables, sort buffers and result pages")
                 .callback(callback -> callback.call((double) memoryPool.getUsedBytes()))
                 .register(registry);
     }
@@ -93,7 +94,8 @@ public final class DistributedQueryEngine implements QueryEngine {
     /// Loads Calcite's classes, which would otherwise delay the first query by seconds. Blocks.
     public void warmUp() {
         var table = new SourceTable("d", "t", List.of(new Column(0, "a", DataType.INT, true)));
-        LogicalPlanner.planQuery(NormalizedQuery.of(WARM_UP_QUERY, List.of()), table.databaseName(), List.of(table));
+        LogicalPlanner.planQuery(
+                NormalizedQuery.of(WARM_UP_QUERY, List.of()), table.databaseName(), List.of(table), (_, _) -> {});
     }
 
     @Override
@@ -173,7 +175,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         Catalog catalog = metadata.getCachedCatalog();
         LogicalPlan plan;
         try {
-            plan = plans.getPlan(query, session.database(), catalog);
+            plan = plans.getPlan(query, session, catalog);
         } catch (CinderException failure) {
             // An unknown name may be newer than the cached catalog.
             Catalog current = failure.getCode() == ErrorCode.SYNTAX_ERROR
@@ -183,7 +185,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 throw failure;
             }
             catalog = current;
-            plan = plans.getPlan(query, session.database(), catalog);
+            plan = plans.getPlan(query, session, catalog);
         }
         getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
         return new CatalogPlan(catalog, plan);

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.query.QuerySession;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
@@ -38,11 +41,17 @@ final class PlanCache {
         this.systemTables = systemTables;
     }
 
-    LogicalPlan getPlan(NormalizedQuery query, @Nullable String database, Catalog catalog) {
-        var key = new Key(query.text(), database, catalog.version());
+    /// Checks access only while planning, so the caller must check the tables of the result too.
+    LogicalPlan getPlan(NormalizedQuery query, QuerySession session, Catalog catalog) {
+        var key = new Key(query.text(), session.database(), catalog.version());
         LogicalPlan plan = plans.getIfPresent(key);
         if (plan == null) {
-            plan = LogicalPlanner.planQuery(query, database, listTables(query, catalog));
+            plan = LogicalPlanner.planQuery(
+                    query, session.database(), listTables(query, catalog), (databaseName, tableName) -> {
+                        if (!systemTables.containsDatabase(databaseName)) {
+                            session.accessCheck().checkSelect(databaseName, tableName);
+                        }
+                    });
             plans.put(key, plan);
         }
         return plan;
@@ -53,6 +62,10 @@ final class PlanCache {
         List<Column> hiddenColumns = Stream.of(PlanNode.TabletScan.TRANSACTION_COLUMN)
                 .filter(column -> query.containsIdentifier(column.name()))
                 .toList();
+        if (!hiddenColumns.isEmpty() && query.tokens().stream().anyMatch(token -> token.matches("NATURAL"))) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED, "A query that names _txn_id cannot have a NATURAL join; use ON or USING");
+        }
         Map<DatabaseId, String> databaseNames = catalog.databases().stream()
                 .collect(Collectors.toMap(DatabaseDescriptor::id, DatabaseDescriptor::name));
         List<SourceTable> tables = new ArrayList<>(systemTables.listTables());

@@ -31,6 +31,11 @@ final class SystemTableRegistry {
         return tablesByQualifiedName.containsKey(table.getQualifiedName());
     }
 
+    boolean containsDatabase(String databaseName) {
+        return tablesByQualifiedName.values().stream()
+                .anyMatch(table -> table.getDatabaseName().equalsIgnoreCase(databaseName));
+    }
+
     List<SourceTable> listTables() {
         return tablesByQualifiedName.values().stream()
                 .map(SystemTableRegistry::describeTable)

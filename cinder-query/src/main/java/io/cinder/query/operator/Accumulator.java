@@ -82,14 +82,19 @@ final class Accumulator {
             counts[0] += arguments.getRowCount();
             return;
         }
-        for (int row = 0; row < arguments.getRowCount(); row++) {
+        int rowCount = arguments.getRowCount();
+        for (int row = 0; row < rowCount; row++) {
             counts[groups[row]] += skipped != null && skipped[row] ? 0 : 1;
         }
     }
 
     private void sumValues(ColumnVector input, int[] groups, int rowCount) {
         if (state instanceof Int128Vector sums) {
-            sumIntoWideDecimals(input, groups, rowCount, sums.getHighWords(), sums.getLowWords());
+            if (input instanceof LongVector longs && !input.mayHaveNulls() && rowCount > 0) {
+                sumLongs(longs.getValues(), groups, rowCount, sums.getHighWords(), sums.getLowWords());
+            } else {
+                sumIntoWideDecimals(input, groups, rowCount, sums.getHighWords(), sums.getLowWords());
+            }
             return;
         }
         long[] values = ((LongVector) input).getValues();
@@ -121,16 +126,46 @@ final class Accumulator {
         for (int row = 0; row < rowCount; row++) {
             if (!nulls[row]) {
                 int group = groups[row];
-                long low = lowSums[group] + lowWords[row];
-                long carry = Long.compareUnsigned(low, lowWords[row]) < 0 ? 1 : 0;
-                long high = (highWords == null ? lowWords[row] >> 63 : highWords[row]) + carry;
-                if (high != 0) {
-                    highSums[group] = Math.addExact(highSums[group], high);
-                }
-                lowSums[group] = low;
+                addWideValue(
+                        highWords == null ? lowWords[row] >> 63 : highWords[row],
+                        lowWords[row],
+                        group,
+                        highSums,
+                        lowSums);
                 isEmpty[group] = false;
             }
         }
+    }
+
+    private void sumLongs(long[] values, int[] groups, int rowCount, long[] highSums, long[] lowSums) {
+        boolean[] isEmpty = state.getNullsForWrite();
+        if (groupCount > 1) {
+            for (int row = 0; row < rowCount; row++) {
+                int group = groups[row];
+                addWideValue(values[row] >> 63, values[row], group, highSums, lowSums);
+                isEmpty[group] = false;
+            }
+            return;
+        }
+        // The sums of 32-bit halves cannot overflow, so this loop needs no carry and is vectorized.
+        long upperSum = 0;
+        long lowerSum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            upperSum += values[row] >> Integer.SIZE;
+            lowerSum += values[row] & 0xFFFF_FFFFL;
+        }
+        addWideValue(upperSum >> Integer.SIZE, upperSum << Integer.SIZE, 0, highSums, lowSums);
+        addWideValue(0, lowerSum, 0, highSums, lowSums);
+        isEmpty[0] = false;
+    }
+
+    private static void addWideValue(long high, long low, int group, long[] highSums, long[] lowSums) {
+        long lowSum = lowSums[group] + low;
+        long highDelta = high + (Long.compareUnsigned(lowSum, low) < 0 ? 1 : 0);
+        if (highDelta != 0) {
+            highSums[group] = Math.addExact(highSums[group], highDelta);
+        }
+        lowSums[group] = lowSum;
     }
 
     private void keepExtrema(ColumnVector input, int[] groups, int rowCount) {

@@ -7,7 +7,7 @@ import java.util.Objects;
 public final class ExecutionContext implements AutoCloseable {
     private final QueryMemoryPool memoryPool;
     private final Runnable activityCheck;
-    private final IdentityHashMap<Operator, Long> sizesBytes = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Long> sizesBytes = new IdentityHashMap<>();
     private long usedBytes;
 
     /// @param activityCheck throws once the query is cancelled or has timed out
@@ -16,13 +16,13 @@ public final class ExecutionContext implements AutoCloseable {
         this.activityCheck = activityCheck;
     }
 
-    void checkActive() {
+    public void checkActive() {
         activityCheck.run();
     }
 
-    /// Records the memory that `operator` now holds, and throws if that exceeds a limit.
-    void setMemoryUsage(Operator operator, long sizeBytes) {
-        long deltaBytes = sizeBytes - Objects.requireNonNullElse(sizesBytes.put(operator, sizeBytes), 0L);
+    /// Records the memory that `owner` now holds, and throws if that exceeds a limit.
+    public void setMemoryUsage(Object owner, long sizeBytes) {
+        long deltaBytes = sizeBytes - Objects.requireNonNullElse(sizesBytes.put(owner, sizeBytes), 0L);
         if (deltaBytes != 0) {
             usedBytes += deltaBytes;
             memoryPool.changeUsage(deltaBytes, usedBytes);

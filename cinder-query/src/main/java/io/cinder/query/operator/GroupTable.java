@@ -11,6 +11,7 @@ import io.cinder.sql.expression.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Numbers the distinct keys of rows from 0. NULL equals NULL.
 ///
@@ -30,12 +31,15 @@ final class GroupTable {
     private int[] rowGroups = new int[0];
     private int groupCount;
 
-    /// Replaces `index` if the key is one string: the group plus one, or 0, for NULL and then for each interned code.
-    private int[] groupsByCode = new int[0];
+    /// Present if the key is one string. Its codes are then the groups, and no words are stored.
+    private final @Nullable StringInterner onlyInterner;
 
     GroupTable(List<DataType> types) {
         this.types = types;
         interners = types.stream().map(_ -> new StringInterner()).toList();
+        onlyInterner = types.size() == 1 && types.getFirst().getPhysicalType() == PhysicalType.STRING
+                ? interners.getFirst()
+                : null;
         wordOffsets = new int[types.size() + 1];
         for (int column = 0; column < types.size(); column++) {
             wordOffsets[column + 1] =
@@ -53,9 +57,7 @@ final class GroupTable {
     }
 
     long getSizeBytes() {
-        long sizeBytes = index.getSizeBytes()
-                + (long) Long.BYTES * groupWords.length
-                + (long) Integer.BYTES * groupsByCode.length;
+        long sizeBytes = index.getSizeBytes() + (long) Long.BYTES * groupWords.length;
         for (StringInterner interner : interners) {
             sizeBytes += interner.getSizeBytes();
         }
@@ -74,6 +76,9 @@ final class GroupTable {
 
     /// Returns the key columns, with one row per group.
     List<ColumnVector> decodeKeys() {
+        if (onlyInterner != null) {
+            return List.of(decodeStringKeys(onlyInterner));
+        }
         return IntStream.range(0, types.size()).mapToObj(this::decodeColumn).toList();
     }
 
@@ -81,14 +86,17 @@ final class GroupTable {
         int rowCount = keys.getRowCount();
         if (rowGroups.length < rowCount) {
             rowGroups = new int[rowCount];
-            rowWords = new long[rowCount * keyWordCount];
         }
         if (types.isEmpty()) {
             return rowGroups;
         }
-        if (types.size() == 1 && keys.getVector(0) instanceof StringVector strings) {
-            searchStringGroups(strings, rowCount, addsGroups);
+        if (onlyInterner != null) {
+            onlyInterner.findCodes((StringVector) keys.getVector(0), rowCount, addsGroups, rowGroups);
+            groupCount = onlyInterner.getDictionary().getEntryCount();
             return rowGroups;
+        }
+        if (rowWords.length < rowCount * keyWordCount) {
+            rowWords = new long[rowCount * keyWordCount];
         }
         Arrays.fill(rowWords, 0, rowCount * keyWordCount, 0);
         for (int column = 0; column < types.size(); column++) {
@@ -100,37 +108,29 @@ final class GroupTable {
         return rowGroups;
     }
 
-    private void searchStringGroups(StringVector strings, int rowCount, boolean addsGroups) {
-        StringInterner interner = interners.getFirst();
-        interner.setSource(strings.getDictionary());
-        if (groupsByCode.length <= groupCount + rowCount) {
-            groupsByCode = Arrays.copyOf(groupsByCode, 2 * (groupCount + rowCount + 1));
+    private StringVector decodeStringKeys(StringInterner interner) {
+        var strings = new StringVector(types.getFirst(), groupCount);
+        strings.shareDictionary(interner.getDictionary());
+        Arrays.setAll(strings.getCodes(), group -> group);
+        if (interner.getNullCode() != HashIndex.ABSENT) {
+            strings.setNull(interner.getNullCode());
         }
-        int[] codes = strings.getCodes();
-        boolean[] nulls = strings.getNulls();
-        for (int row = 0; row < rowCount; row++) {
-            int code = nulls[row] ? HashIndex.ABSENT : interner.findCode(codes[row], addsGroups);
-            if (addsGroups && groupsByCode[code + 1] == 0) {
-                rowWords[0] = code;
-                rowWords[getNullWordOffset(0, 0)] = nulls[row] ? 1 : 0;
-                groupsByCode[code + 1] = storeKey(groupCount, 0) + 1;
-            }
-            rowGroups[row] = code == HashIndex.ABSENT && !nulls[row] ? code : groupsByCode[code + 1] - 1;
-        }
+        return strings;
     }
 
     private void encodeColumn(int column, ColumnVector vector, int rowCount, boolean addsGroups) {
-        StringInterner interner = interners.get(column);
+        // The groups are found only after all columns are encoded, so their array is free.
+        int[] stringCodes = rowGroups;
         if (vector instanceof StringVector strings) {
-            interner.setSource(strings.getDictionary());
+            interners.get(column).findCodes(strings, rowCount, addsGroups, stringCodes);
         }
         for (int row = 0, offset = wordOffsets[column]; row < rowCount; row++, offset += keyWordCount) {
             if (vector.isNull(row)) {
                 rowWords[getNullWordOffset(row, column)] |= 1L << column;
             } else if (vector instanceof LongVector longs) {
                 rowWords[offset] = Vectors.getCanonicalValue(longs, row);
-            } else if (vector instanceof StringVector strings) {
-                rowWords[offset] = interner.findCode(strings.getCodes()[row], addsGroups);
+            } else if (vector instanceof StringVector) {
+                rowWords[offset] = stringCodes[row];
             } else {
                 rowWords[offset] = ((Int128Vector) vector).getHighWords()[row];
                 rowWords[offset + 1] = ((Int128Vector) vector).getLowWords()[row];

@@ -40,6 +40,11 @@ final class HashIndex {
         return entryCount - 1;
     }
 
+    /// Uses up an index for an entry that no search returns.
+    void skipEntry() {
+        entryCount++;
+    }
+
     private void growSlots() {
         long[] oldSlots = slots;
         slots = new long[2 * oldSlots.length];

@@ -1,12 +1,13 @@
 package io.cinder.query.operator;
 
+import com.google.common.collect.Ordering;
+import com.google.common.primitives.Ints;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.query.plan.OrderKey;
 import io.cinder.sql.expression.Vectors;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /// Compares rows by a list of keys.
 record RowOrder(List<OrderKey> keys) {
@@ -32,7 +33,7 @@ record RowOrder(List<OrderKey> keys) {
         return 0;
     }
 
-    /// Returns the indexes of the first `limit` rows in this order. The sort is stable.
+    /// Returns the indexes of the first `limit` rows in this order. A sort of all rows is stable.
     int[] sortRows(ColumnBatch batch, long limit, ExecutionContext context) {
         Comparator<Integer> comparator = (left, right) -> {
             if ((left & ACTIVITY_CHECK_MASK) == 0) {
@@ -40,11 +41,8 @@ record RowOrder(List<OrderKey> keys) {
             }
             return compareRows(batch, left, batch, right);
         };
-        return IntStream.range(0, batch.getRowCount())
-                .boxed()
-                .sorted(comparator)
-                .limit(limit)
-                .mapToInt(Integer::intValue)
-                .toArray();
+        List<Integer> rows = Ints.asList(Vectors.createRange(0, batch.getRowCount()));
+        Ordering<Integer> ordering = Ordering.from(comparator);
+        return Ints.toArray(limit < rows.size() ? ordering.leastOf(rows, (int) limit) : ordering.sortedCopy(rows));
     }
 }

@@ -2,6 +2,9 @@ package io.cinder.query.routing;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -9,6 +12,8 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.query.operator.ExecutionContext;
+import io.cinder.query.operator.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
 import io.cinder.query.scan.ScanRequest.Page;
@@ -24,16 +29,24 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Collects a fragment's result from the replicas of some tablets. Event loop.
 ///
-/// An *attempt* asks one node for several tablets, and its result cannot be split by tablet. The first attempt to
-/// answer is accepted, and every other attempt that shares a tablet with it is discarded, so each tablet contributes
-/// exactly once. An accepted attempt cannot be replaced: if a later page fails, the scan fails with a retryable error.
+/// An *attempt* asks one node for several tablets, and its result cannot be split by tablet. The first attempt whose
+/// whole result has arrived is accepted, and every other attempt that shares a tablet with it is discarded. The reader
+/// sees only accepted attempts, so each tablet contributes exactly once, whenever a node fails.
+///
+/// To bound memory, a scan with a large result is *split*: each attempt then has one tablet, and few run ahead of the
+/// reader. If even one tablet's result is too large to buffer, it is accepted early and streamed. Replicas order their
+/// rows differently, so a failure of that node fails the scan with a retryable error.
 public final class DistributedScan {
+    /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
+    /// reads.
+    private static final int MAX_READ_AHEAD_TABLET_COUNT = 4;
+
     /// While no node has answered, the scan is more likely large than stalled, so hedging waits this much longer.
     private static final int SILENT_HEDGE_FACTOR = 25;
 
@@ -48,31 +61,37 @@ public final class DistributedScan {
         }
     }
 
-    private record Attempt(long scanId, NodeId nodeId, long startNanos, List<Tablet> tablets) {}
-
-    private record ReceivedPage(Attempt attempt, Page page) {}
+    private record Attempt(RemoteScan scan, List<Tablet> tablets) {}
 
     private final ScanRouter router;
     private final Environment environment;
     private final Scheduler scheduler;
     private final RoutingConfig config;
+    private final ExecutionContext memory;
     private final PlanNode fragment;
     private final long deadlineNanos;
     private final List<Attempt> pendingAttempts = new ArrayList<>();
     private final List<Attempt> acceptedAttempts = new ArrayList<>();
-    private final Queue<ReceivedPage> pages = new ArrayDeque<>();
+    private final Queue<Attempt> readableAttempts = new ArrayDeque<>();
     private List<Tablet> tablets = List.of();
     private int unreadTabletCount;
+    private boolean isSplit;
     private Cancellable hedgeTimer = () -> {};
     private @Nullable CompletableFuture<Optional<List<ByteBuffer>>> reader;
     private @Nullable CinderException failure;
 
     DistributedScan(
-            ScanRouter router, Environment environment, RoutingConfig config, PlanNode fragment, Duration timeout) {
+            ScanRouter router,
+            Environment environment,
+            RoutingConfig config,
+            QueryMemoryPool memoryPool,
+            PlanNode fragment,
+            Duration timeout) {
         this.router = router;
         this.environment = environment;
         this.scheduler = environment.scheduler();
         this.config = config;
+        this.memory = new ExecutionContext(memoryPool, () -> {});
         this.fragment = fragment;
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
@@ -94,71 +113,102 @@ public final class DistributedScan {
     void start(List<ScanTarget> targets) {
         tablets = targets.stream().map(Tablet::new).toList();
         unreadTabletCount = tablets.size();
-        int nodeCount = sendAttempts(_ -> true, "first");
-        scheduleHedge(config.hedgeDelay().multipliedBy(nodeCount == 1 ? 1 : SILENT_HEDGE_FACTOR));
+        sendAttempts(tablets, "first");
+        scheduleHedge(config.hedgeDelay().multipliedBy(pendingAttempts.size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
     }
 
-    private int sendAttempts(Predicate<Tablet> needsAttempt, String reason) {
-        Map<NodeId, List<Tablet>> assignments = new TreeMap<>();
-        for (Tablet tablet : tablets) {
-            if (failure == null && !tablet.isAccepted && needsAttempt.test(tablet)) {
-                chooseNode(tablet, assignments)
-                        .ifPresent(nodeId -> assignments
-                                .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-                                .add(tablet));
-            }
+    private void sendAttempts(List<Tablet> requestedTablets, String reason) {
+        if (failure != null) {
+            return;
         }
-        assignments.forEach((nodeId, assigned) -> {
-            router.countRequest(reason);
-            sendAttempt(new Attempt(environment.random().nextLong(), nodeId, scheduler.getNanoTime(), assigned));
-        });
-        return assignments.size();
+        Multiset<NodeId> busyNodeIds = HashMultiset.create();
+        pendingAttempts.forEach(attempt ->
+                busyNodeIds.add(attempt.scan().getNodeId(), attempt.tablets().size()));
+        Map<NodeId, List<Tablet>> assignments = new TreeMap<>();
+        for (Tablet tablet : requestedTablets) {
+            chooseNode(tablet, busyNodeIds).ifPresent(nodeId -> {
+                busyNodeIds.add(nodeId);
+                assignments.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(tablet);
+            });
+        }
+        assignments.forEach((nodeId, assigned) -> Lists.partition(assigned, isSplit ? 1 : assigned.size())
+                .forEach(part -> sendAttempt(nodeId, part, reason)));
     }
 
     /// Ties go to the lowest replica number, so that a repeated query finds its chunks cached.
-    private Optional<NodeId> chooseNode(Tablet tablet, Map<NodeId, List<Tablet>> assignments) {
+    private Optional<NodeId> chooseNode(Tablet tablet, Multiset<NodeId> busyNodeIds) {
         return tablet.target.nodeIds().stream()
                 .filter(nodeId -> tablet.pendingAttempts.stream()
-                        .noneMatch(attempt -> attempt.nodeId().equals(nodeId)))
+                        .noneMatch(attempt -> attempt.scan().getNodeId().equals(nodeId)))
                 .min(Comparator.<NodeId>comparingInt(nodeId -> Collections.frequency(tablet.failedNodeIds, nodeId))
                         .thenComparing(router::isAvoided)
-                        .thenComparingInt(nodeId ->
-                                assignments.getOrDefault(nodeId, List.of()).size()));
+                        .thenComparingInt(busyNodeIds::count));
     }
 
-    private void sendAttempt(Attempt attempt) {
-        pendingAttempts.add(attempt);
-        attempt.tablets().forEach(tablet -> tablet.pendingAttempts.add(attempt));
-        List<ScanRequest.TabletVersion> versions = attempt.tablets().stream()
+    private void sendAttempt(NodeId nodeId, List<Tablet> assigned, String reason) {
+        List<ScanRequest.TabletVersion> versions = assigned.stream()
                 .map(tablet -> new ScanRequest.TabletVersion(tablet.target.tabletId(), tablet.target.version()))
                 .toList();
-        var request = new ScanRequest.Start(attempt.scanId(), fragment, versions, getRemainingTime());
-        Futures.addCallback(
-                router.requestPage(attempt.nodeId(), request, request.timeout()),
-                scheduler,
-                page -> acceptAttempt(attempt, page),
-                error -> retryAttempt(attempt, error));
+        var request = new ScanRequest.Start(environment.random().nextLong(), fragment, versions, getRemainingTime());
+        var attempt = new Attempt(new RemoteScan(router, scheduler, nodeId, request), assigned);
+        pendingAttempts.add(attempt);
+        assigned.forEach(tablet -> tablet.pendingAttempts.add(attempt));
+        router.countRequest(reason);
+        requestPage(attempt, error -> retryAttempt(attempt, error));
     }
 
-    private void acceptAttempt(Attempt attempt, Page page) {
-        if (!removePending(attempt)) {
-            return;
+    private void requestPage(Attempt attempt, Consumer<CinderException> onFailure) {
+        Futures.addCallback(attempt.scan().requestPage(), scheduler, page -> receivePage(attempt, page), onFailure);
+    }
+
+    private void receivePage(Attempt attempt, Page page) {
+        attempt.scan().addPage(page);
+        updateMemoryUsage();
+        if (acceptedAttempts.contains(attempt)) {
+            readableAttempts.add(attempt);
+        } else if (pendingAttempts.contains(attempt)) {
+            advanceAttempt(attempt);
         }
+        completeRead();
+    }
+
+    private void advanceAttempt(Attempt attempt) {
+        boolean isCombined = attempt.tablets().size() > 1;
+        long maxBytes = isCombined ? config.maxCombinedResultBytes() : config.maxBufferedResultBytes();
+        if (!attempt.scan().isComplete() && attempt.scan().getBufferedBytes() <= maxBytes) {
+            requestPage(attempt, error -> retryAttempt(attempt, error));
+        } else if (!attempt.scan().isComplete() && isCombined) {
+            splitScan();
+        } else {
+            acceptAttempt(attempt);
+        }
+    }
+
+    private void splitScan() {
+        isSplit = true;
+        List.copyOf(pendingAttempts).forEach(this::discardAttempt);
+        sendMissingAttempts();
+        scheduleHedge(getHedgeDelay());
+    }
+
+    private void acceptAttempt(Attempt attempt) {
+        removePending(attempt);
         acceptedAttempts.add(attempt);
+        readableAttempts.add(attempt);
+        long startNanos = attempt.scan().getStartNanos();
         for (Tablet tablet : attempt.tablets()) {
             checkState(!tablet.isAccepted, "tabletId=%s was accepted twice", tablet.target.tabletId());
             tablet.isAccepted = true;
             for (Attempt competitor : List.copyOf(tablet.pendingAttempts)) {
                 discardAttempt(competitor);
-                if (competitor.startNanos() - attempt.startNanos() < 0) {
-                    router.avoidNode(competitor.nodeId());
+                if (competitor.scan().getStartNanos() - startNanos < 0) {
+                    router.avoidNode(competitor.scan().getNodeId());
                 }
             }
         }
         sendMissingAttempts();
         // The other nodes have about as much work, so they get twice this node's time.
-        scheduleHedge(config.hedgeDelay().plusNanos(scheduler.getNanoTime() - attempt.startNanos()));
-        addPage(attempt, page);
+        scheduleHedge(getHedgeDelay().plusNanos(scheduler.getNanoTime() - startNanos));
     }
 
     private void retryAttempt(Attempt attempt, CinderException error) {
@@ -166,7 +216,8 @@ public final class DistributedScan {
             return;
         }
         discardAttempt(attempt);
-        attempt.tablets().forEach(tablet -> tablet.failedNodeIds.add(attempt.nodeId()));
+        attempt.tablets()
+                .forEach(tablet -> tablet.failedNodeIds.add(attempt.scan().getNodeId()));
         if (!error.getCode().isRetryable()
                 || getRemainingTime().isZero()
                 || attempt.tablets().stream()
@@ -175,81 +226,107 @@ public final class DistributedScan {
             failScan(error);
             return;
         }
-        router.avoidNode(attempt.nodeId());
+        router.avoidNode(attempt.scan().getNodeId());
         boolean hasUntriedReplicas = attempt.tablets().stream()
                 .noneMatch(tablet -> tablet.failedNodeIds.containsAll(tablet.target.nodeIds()));
         scheduler.schedule(hasUntriedReplicas ? Duration.ZERO : config.retryDelay(), this::sendMissingAttempts);
     }
 
     private void sendMissingAttempts() {
-        sendAttempts(tablet -> tablet.pendingAttempts.isEmpty(), "retry");
+        List<Tablet> missing = tablets.stream()
+                .filter(tablet -> !tablet.isAccepted && tablet.pendingAttempts.isEmpty())
+                .toList();
+        if (isSplit) {
+            int requestedCount = unreadTabletCount - missing.size();
+            sendAttempts(
+                    missing.subList(
+                            0, Math.clamp(MAX_READ_AHEAD_TABLET_COUNT - (long) requestedCount, 0, missing.size())),
+                    "split");
+        } else {
+            sendAttempts(missing, "retry");
+        }
+    }
+
+    /// A hedge of a large result is expensive, and its reader does not notice a second.
+    private Duration getHedgeDelay() {
+        return config.hedgeDelay().multipliedBy(isSplit ? SILENT_HEDGE_FACTOR : 1);
     }
 
     private void scheduleHedge(Duration delay) {
         hedgeTimer.cancel();
         if (failure == null && tablets.stream().anyMatch(tablet -> !tablet.isAccepted)) {
             hedgeTimer = scheduler.schedule(delay, () -> {
-                sendAttempts(_ -> true, "hedge");
-                scheduleHedge(delay.multipliedBy(2));
+                sendAttempts(
+                        tablets.stream()
+                                .filter(tablet -> !tablet.pendingAttempts.isEmpty())
+                                .toList(),
+                        "hedge");
+                scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
             });
         }
     }
 
-    private boolean removePending(Attempt attempt) {
+    private void removePending(Attempt attempt) {
         attempt.tablets().forEach(tablet -> tablet.pendingAttempts.remove(attempt));
-        return pendingAttempts.remove(attempt);
+        pendingAttempts.remove(attempt);
     }
 
     private void discardAttempt(Attempt attempt) {
         removePending(attempt);
-        router.closeScan(attempt.nodeId(), attempt.scanId());
-    }
-
-    private void addPage(Attempt attempt, Page page) {
-        pages.add(new ReceivedPage(attempt, page));
-        completeRead();
+        attempt.scan().close();
     }
 
     private void completeRead() {
         var result = reader;
-        if (result == null || (failure == null && pages.isEmpty() && unreadTabletCount > 0)) {
+        if (result == null || (failure == null && readableAttempts.isEmpty() && unreadTabletCount > 0)) {
             return;
         }
         reader = null;
         if (failure != null) {
             result.completeExceptionally(failure);
         } else {
-            result.complete(Optional.ofNullable(pages.poll()).map(this::consumePage));
+            result.complete(Optional.ofNullable(readableAttempts.poll()).map(this::consumeBatches));
         }
     }
 
-    /// The next page is requested only now, so at most one per attempt is buffered.
-    private List<ByteBuffer> consumePage(ReceivedPage received) {
-        Attempt attempt = received.attempt();
-        Page page = received.page();
-        if (page.last()) {
+    private List<ByteBuffer> consumeBatches(Attempt attempt) {
+        if (attempt.scan().isComplete()) {
             acceptedAttempts.remove(attempt);
             unreadTabletCount -= attempt.tablets().size();
+            sendMissingAttempts();
         } else {
-            var request = new ScanRequest.Continue(attempt.scanId(), page.executionId(), page.pageIndex() + 1);
-            Futures.addCallback(
-                    router.requestPage(attempt.nodeId(), request, getRemainingTime()),
-                    scheduler,
-                    next -> addPage(attempt, next),
-                    this::failScan);
+            requestPage(attempt, this::failScan);
         }
-        return page.batches();
+        List<ByteBuffer> batches = attempt.scan().takeBatches();
+        updateMemoryUsage();
+        return batches;
+    }
+
+    private void updateMemoryUsage() {
+        try {
+            memory.setMemoryUsage(
+                    this,
+                    streamAttempts()
+                            .mapToLong(attempt -> attempt.scan().getBufferedBytes())
+                            .sum());
+        } catch (CinderException exceeded) {
+            failScan(exceeded);
+        }
     }
 
     private void failScan(CinderException error) {
         if (failure == null) {
             failure = error;
             hedgeTimer.cancel();
-            Stream.concat(pendingAttempts.stream(), acceptedAttempts.stream())
-                    .toList()
-                    .forEach(this::discardAttempt);
+            streamAttempts().toList().forEach(this::discardAttempt);
+            acceptedAttempts.clear();
+            memory.close();
             completeRead();
         }
+    }
+
+    private Stream<Attempt> streamAttempts() {
+        return Stream.concat(pendingAttempts.stream(), acceptedAttempts.stream());
     }
 
     private Duration getRemainingTime() {

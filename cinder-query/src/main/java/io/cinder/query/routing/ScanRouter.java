@@ -8,6 +8,7 @@ import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.query.operator.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -26,6 +27,7 @@ public final class ScanRouter {
     private final Rpc rpc;
     private final Function<NodeId, Optional<NodeDescriptor>> findNode;
     private final RoutingConfig config;
+    private final QueryMemoryPool memoryPool;
     private final Counter requestCount;
     private final Map<NodeId, Long> avoidedUntilNanos = new HashMap<>();
 
@@ -35,21 +37,23 @@ public final class ScanRouter {
             Rpc rpc,
             Function<NodeId, Optional<NodeDescriptor>> findNode,
             RoutingConfig config,
+            QueryMemoryPool memoryPool,
             PrometheusRegistry registry) {
         this.environment = environment;
         this.rpc = rpc;
         this.findNode = findNode;
         this.config = config;
+        this.memoryPool = memoryPool;
         requestCount = Counter.builder()
                 .name("cinder_query_scan_requests_total")
-                .help("Scans sent to nodes, by reason: first, hedge or retry")
+                .help("Scans sent to nodes, by reason: first, split, hedge or retry")
                 .labelNames("reason")
                 .register(registry);
     }
 
     /// Runs `fragment` over `targets`. The caller reads the result to its end or closes it.
     public DistributedScan startScan(PlanNode fragment, List<ScanTarget> targets, Duration timeout) {
-        var scan = new DistributedScan(this, environment, config, fragment, timeout);
+        var scan = new DistributedScan(this, environment, config, memoryPool, fragment, timeout);
         scan.start(targets);
         return scan;
     }
@@ -78,9 +82,12 @@ public final class ScanRouter {
 
     boolean isAvoided(NodeId nodeId) {
         Long untilNanos = avoidedUntilNanos.get(nodeId);
-        return (untilNanos != null && untilNanos - environment.scheduler().getNanoTime() > 0)
-                || findNode.apply(nodeId)
-                        .filter(node -> node.state() == NodeState.ALIVE)
-                        .isEmpty();
+        return (untilNanos != null && untilNanos - environment.scheduler().getNanoTime() > 0) || !isAlive(nodeId);
+    }
+
+    boolean isAlive(NodeId nodeId) {
+        return findNode.apply(nodeId)
+                .filter(node -> node.state() == NodeState.ALIVE)
+                .isPresent();
     }
 }

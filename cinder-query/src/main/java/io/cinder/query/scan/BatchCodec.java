@@ -16,7 +16,7 @@ import java.util.List;
 ///     Batch  := rowCount:int32 Column*                            (little-endian)
 ///     Column := hasNulls:int8 isNull:int8{rowCount}? Values
 ///     Values := int64{rowCount}                                   (twice for wide decimals: high, then low words)
-///             | (lengthBytes:int32 byte{lengthBytes})*            (strings that are not NULL)
+///             | endOffset:int32{rowCount} byte*                   (strings; a NULL is empty)
 public final class BatchCodec {
     private BatchCodec() {}
 
@@ -79,9 +79,8 @@ public final class BatchCodec {
                 1 + rowCount * (1 + (long) Long.BYTES * getWordArrays(vector).size());
         if (vector instanceof StringVector strings) {
             for (int row = 0; row < rowCount; row++) {
-                sizeBytes += strings.isNull(row)
-                        ? 0
-                        : Integer.BYTES + strings.getDictionary().getLength(strings.getCodes()[row]);
+                sizeBytes += Integer.BYTES
+                        + (strings.isNull(row) ? 0 : strings.getDictionary().getLength(strings.getCodes()[row]));
             }
         }
         return sizeBytes;
@@ -89,24 +88,37 @@ public final class BatchCodec {
 
     private static void writeStrings(StringVector strings, int rowCount, ByteBuffer output) {
         StringDictionary dictionary = strings.getDictionary();
+        int bytesPosition = output.position() + Integer.BYTES * rowCount;
+        int endOffset = 0;
         for (int row = 0; row < rowCount; row++) {
             if (!strings.isNull(row)) {
                 int code = strings.getCodes()[row];
                 int length = dictionary.getLength(code);
-                output.putInt(length).put(dictionary.getBytes(), dictionary.getOffsets()[code], length);
+                System.arraycopy(
+                        dictionary.getBytes(),
+                        dictionary.getOffsets()[code],
+                        output.array(),
+                        output.arrayOffset() + bytesPosition + endOffset,
+                        length);
+                endOffset += length;
             }
+            output.putInt(endOffset);
         }
+        output.position(bytesPosition + endOffset);
     }
 
+    /// Each row gets its own entry, so the dictionary is two bulk copies.
     private static void readStrings(ByteBuffer input, int rowCount, StringVector strings) {
-        byte[] scratch = new byte[0];
+        StringDictionary dictionary = strings.getDictionary();
+        dictionary.ensureCapacity(rowCount, 0);
+        input.asIntBuffer().get(dictionary.getOffsets(), 1, rowCount);
+        dictionary.setEntryCount(rowCount);
+        dictionary.ensureCapacity(rowCount, dictionary.getSizeBytes());
+        input.position(input.position() + Integer.BYTES * rowCount)
+                .get(dictionary.getBytes(), 0, dictionary.getSizeBytes());
+        int[] codes = strings.getCodes();
         for (int row = 0; row < rowCount; row++) {
-            if (!strings.isNull(row)) {
-                int length = input.getInt();
-                scratch = scratch.length < length ? new byte[length] : scratch;
-                input.get(scratch, 0, length);
-                strings.getCodes()[row] = strings.getDictionary().addEntry(scratch, 0, length);
-            }
+            codes[row] = row;
         }
     }
 }

@@ -1,53 +1,68 @@
 package io.cinder.query.scan;
 
-import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
-import io.cinder.storage.replica.TabletSnapshot;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /// One run of a scan on this node. It computes a page only on request, so a slow reader holds no thread. Event loop.
+///
+/// Each task returns its own copy of every group, so more tasks add merge work on the receiving node. A scan therefore
+/// starts with few tasks, and doubles them for as long as tablets wait.
 final class ScanExecution {
-    /// Each task returns its own copy of every group, so more tasks add merge work on the receiving node.
-    private static final int MIN_TABLETS_PER_TASK = 4;
+    private static final int INITIAL_TASK_COUNT = 2;
+
+    /// A dashboard query has taken most of its tablets by then, and a long scan reaches 32 tasks within 20 ms.
+    private static final Duration TASK_DOUBLING_INTERVAL = Duration.ofMillis(5);
 
     private final Environment environment;
+    private final TaskFactory taskFactory;
     private final long executionId;
-    private final List<TabletSnapshot> snapshots = new ArrayList<>();
+    private final List<OpenTablet> tablets = new ArrayList<>();
+    private final Queue<OpenTablet> unreadTablets = new ConcurrentLinkedQueue<>();
     private final List<ScanTask> tasks = new ArrayList<>();
+
+    /// What each task adds to the page that is being computed.
+    private final List<CompletableFuture<List<ByteBuffer>>> pageParts = new ArrayList<>();
+
+    private Cancellable doublingTimer = () -> {};
     private CompletableFuture<Page> currentPage = new CompletableFuture<>();
     private int pageIndex;
 
     /// Workers read it too.
     private volatile boolean isClosed;
 
-    ScanExecution(Environment environment) {
+    @FunctionalInterface
+    interface TaskFactory {
+        /// @param activityCheck throws once the scan is closed
+        ScanTask createTask(Queue<OpenTablet> unreadTablets, Runnable activityCheck);
+    }
+
+    ScanExecution(Environment environment, TaskFactory taskFactory) {
         this.environment = environment;
+        this.taskFactory = taskFactory;
         this.executionId = environment.random().nextLong();
     }
 
-    CompletableFuture<Page> start(
-            ScanRequest.Start request, ReplicaReader replicas, Function<List<TabletSnapshot>, ScanTask> createTask) {
+    CompletableFuture<Page> start(ScanRequest.Start request, ReplicaReader replicas) {
         currentPage = waitForAll(request.tablets().stream()
                         .map(tablet -> replicas.openSnapshot(tablet.tabletId(), tablet.version(), request.timeout())
-                                .thenApply(snapshots::add))
+                                .thenApply(snapshot -> tablets.add(new OpenTablet(tablet.tabletId(), snapshot))))
                         .toList())
                 .thenCompose(_ -> {
                     checkOpen();
-                    int parallelism = environment.workers().getParallelism(WorkClass.QUERY);
-                    Lists.partition(
-                                    snapshots,
-                                    Math.max(MIN_TABLETS_PER_TASK, Math.ceilDiv(snapshots.size(), parallelism)))
-                            .forEach(tablets -> tasks.add(createTask.apply(tablets)));
+                    unreadTablets.addAll(tablets);
                     return computePage();
                 });
         return currentPage;
@@ -85,21 +100,44 @@ final class ScanExecution {
 
     private void releaseResources() {
         tasks.forEach(ScanTask::close);
-        snapshots.forEach(TabletSnapshot::close);
+        tablets.forEach(tablet -> tablet.snapshot().close());
     }
 
     private CompletableFuture<Page> computePage() {
-        List<CompletableFuture<List<ByteBuffer>>> parts = tasks.stream()
-                .map(task -> environment.workers().submit(WorkClass.QUERY, task::readBatches))
-                .toList();
-        return waitForAll(parts)
+        pageParts.clear();
+        tasks.forEach(this::submitTask);
+        addTasks(INITIAL_TASK_COUNT);
+        return waitForParts(0)
+                .whenComplete((_, _) -> doublingTimer.cancel())
                 .thenApply(_ -> new Page(
                         executionId,
                         pageIndex,
-                        parts.stream()
+                        pageParts.stream()
                                 .flatMap(part -> part.resultNow().stream())
                                 .toList(),
                         tasks.stream().allMatch(ScanTask::isFinished)));
+    }
+
+    private void addTasks(int targetCount) {
+        int maxCount = Math.min(tablets.size(), environment.workers().getParallelism(WorkClass.QUERY));
+        while (tasks.size() < Math.min(targetCount, maxCount) && !unreadTablets.isEmpty()) {
+            tasks.add(taskFactory.createTask(unreadTablets, this::checkOpen));
+            submitTask(tasks.getLast());
+        }
+        if (tasks.size() < maxCount && !unreadTablets.isEmpty()) {
+            doublingTimer = environment.scheduler().schedule(TASK_DOUBLING_INTERVAL, () -> addTasks(2 * tasks.size()));
+        }
+    }
+
+    private void submitTask(ScanTask task) {
+        pageParts.add(environment.workers().submit(WorkClass.QUERY, task::readBatches));
+    }
+
+    /// Also waits for the parts that are added meanwhile.
+    private CompletableFuture<Void> waitForParts(int firstIndex) {
+        return firstIndex == pageParts.size()
+                ? waitForAll(pageParts)
+                : pageParts.get(firstIndex).handle((_, _) -> firstIndex + 1).thenCompose(this::waitForParts);
     }
 
     /// The result is completed only after all futures are, even if one fails.

@@ -10,13 +10,18 @@ import io.cinder.query.operator.QueryMemoryPool;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /// Answers [ScanRequest]s from this node's replicas. Event loop.
 public final class ScanService {
+    /// A tablet leaves the cache after one to two intervals without a scan. Dashboards refresh more often.
+    private static final Duration CACHE_EVICTION_INTERVAL = Duration.ofMinutes(2);
+
     private record OpenScan(ScanExecution execution, Cancellable expiry) {}
 
     private final Environment environment;
@@ -42,6 +47,17 @@ public final class ScanService {
                 .name("cinder_query_open_scans")
                 .help("Scans that hold snapshots on this node")
                 .register(registry);
+        GaugeWithCallback.builder()
+                .name("cinder_query_chunk_cache_bytes")
+                .help("Memory of cached column chunks")
+                .callback(callback -> callback.call((double) cache.getSizeBytes()))
+                .register(registry);
+        evictIdleTablets();
+    }
+
+    private void evictIdleTablets() {
+        cache.evictIdleTablets();
+        environment.scheduler().schedule(CACHE_EVICTION_INTERVAL, this::evictIdleTablets);
     }
 
     public void registerHandlers(Rpc rpc) {
@@ -60,23 +76,21 @@ public final class ScanService {
                     ErrorCode.OVERLOADED,
                     "The node already runs maxScanCount=%d scans".formatted(config.maxScanCount())));
         }
-        var execution = new ScanExecution(environment);
+        var execution = new ScanExecution(
+                environment,
+                (tablets, activityCheck) -> new ScanTask(
+                        request.fragment(),
+                        tablets,
+                        cache,
+                        new ExecutionContext(memoryPool, activityCheck),
+                        config.taskPageSizeBytes()));
         scans.put(
                 request.scanId(),
                 new OpenScan(
                         execution,
                         environment.scheduler().schedule(request.timeout(), () -> closeScan(request.scanId()))));
         openScanCount.inc();
-        CompletableFuture<Page> page = execution.start(
-                request,
-                replicas,
-                tablets -> new ScanTask(
-                        request.fragment(),
-                        tablets,
-                        cache,
-                        new ExecutionContext(memoryPool, execution::checkOpen),
-                        config.taskPageSizeBytes()));
-        return closeAfterLastPage(request.scanId(), page);
+        return closeAfterLastPage(request.scanId(), execution.start(request, replicas));
     }
 
     private CompletableFuture<Page> continueScan(ScanRequest.Continue request) {

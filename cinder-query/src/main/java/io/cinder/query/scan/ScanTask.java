@@ -6,10 +6,10 @@ import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.storage.replica.TabletSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
 
 /// Runs a fragment over some of a scan's tablets. One thread at a time.
@@ -22,14 +22,14 @@ final class ScanTask {
 
     ScanTask(
             PlanNode fragment,
-            List<TabletSnapshot> tablets,
+            Queue<OpenTablet> unreadTablets,
             ChunkCache cache,
             ExecutionContext context,
             int pageSizeBytes) {
         this.context = context;
         this.pageSizeBytes = pageSizeBytes;
         var factory = new OperatorFactory(
-                context, scan -> new TabletScanOperator((PlanNode.TabletScan) scan, tablets, cache));
+                context, scan -> new TabletScanOperator((PlanNode.TabletScan) scan, unreadTablets, cache, context));
         this.operator = Suppliers.memoize(() -> factory.createOperator(fragment));
     }
 
@@ -49,6 +49,7 @@ final class ScanTask {
                 sizeBytes += batches.getLast().remaining();
             }
         }
+        context.setMemoryUsage(this, sizeBytes);
         return batches;
     }
 

@@ -3,57 +3,70 @@ package io.cinder.query.scan;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.sql.expression.Evaluator;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/// Reads and filters all segments of some tablet snapshots.
+/// Takes tablets from a queue that it shares with the other tasks of a scan, and reads all their segments.
 final class TabletScanOperator implements Operator {
-    private record PendingSegment(TabletSnapshot tablet, SegmentSelection selection, Operator cursor) {}
-
-    private final Iterator<TabletSnapshot> tablets;
+    private final Queue<OpenTablet> unreadTablets;
+    private final ChunkCache cache;
+    private final ExecutionContext context;
     private final SegmentReader reader;
-    private final List<Evaluator> conditions;
-    private final Queue<PendingSegment> segments = new ArrayDeque<>();
+    private final Queue<Operator> segments = new ArrayDeque<>();
 
-    TabletScanOperator(PlanNode.TabletScan scan, List<TabletSnapshot> tablets, ChunkCache cache) {
-        this.tablets = tablets.iterator();
-        this.reader = new SegmentReader(scan, cache);
-        this.conditions = Evaluator.compileExpressions(scan.conditions());
+    TabletScanOperator(
+            PlanNode.TabletScan scan, Queue<OpenTablet> unreadTablets, ChunkCache cache, ExecutionContext context) {
+        this.unreadTablets = unreadTablets;
+        this.cache = cache;
+        this.context = context;
+        this.reader = new SegmentReader(scan);
     }
 
     @Override
     public @Nullable ColumnBatch readBatch() {
-        while (!segments.isEmpty() || tablets.hasNext()) {
+        while (true) {
+            context.checkActive();
             if (segments.isEmpty()) {
-                TabletSnapshot tablet = tablets.next();
-                tablet.openSegments()
-                        .forEach(selection ->
-                                segments.add(new PendingSegment(tablet, selection, reader.openSegment(selection))));
+                OpenTablet tablet = unreadTablets.poll();
+                if (tablet == null) {
+                    return null;
+                }
+                openSegments(tablet);
                 continue;
             }
-            ColumnBatch batch = readSegment(segments.element());
-            if (batch != null) {
-                return Evaluator.filterBatch(conditions, batch);
+            ColumnBatch batch = segments.element().readBatch();
+            if (batch == null) {
+                segments.remove();
+            } else if (batch.getRowCount() > 0) {
+                return batch;
             }
-            segments.remove();
         }
-        return null;
     }
 
-    private static @Nullable ColumnBatch readSegment(PendingSegment segment) {
+    private void openSegments(OpenTablet tablet) {
+        List<SegmentSelection> selections = tablet.snapshot().openSegments();
+        List<ChunkCache.CachedSegment> cachedSegments = cache.openTablet(tablet.tabletId(), selections);
+        for (int index = 0; index < selections.size(); index++) {
+            SegmentSelection selection = selections.get(index);
+            Operator cursor = reader.openSegment(selection, cachedSegments.get(index));
+            segments.add(() -> readSegment(tablet.snapshot(), selection, cursor));
+        }
+    }
+
+    private static @Nullable ColumnBatch readSegment(
+            TabletSnapshot snapshot, SegmentSelection selection, Operator cursor) {
         try {
-            return segment.cursor().readBatch();
+            return cursor.readBatch();
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-                segment.tablet().reportCorruption(segment.selection());
+                snapshot.reportCorruption(selection);
             }
             throw failure;
         }

@@ -124,6 +124,7 @@ public final class SimulatedNode extends SimulatedServer {
                 context.rpc(),
                 context.metadata()::findCachedNode,
                 RoutingConfig.DEFAULT,
+                memoryPool,
                 registry);
         exitWhenTerminated(storage.getTermination());
         return storage.start().thenApply(_ -> new Services(context, storage, loader, pushes, router));

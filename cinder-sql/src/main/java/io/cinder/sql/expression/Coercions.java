@@ -16,11 +16,7 @@ public final class Coercions {
         if (expression.type().equals(type)) {
             return expression;
         }
-        if (expression instanceof Constant constant) {
-            Object value = constant.getValue();
-            return Constant.of(value == null ? null : Casts.castValue(value, type), type);
-        }
-        return new Call("cast", List.of(expression), type);
+        return ConstantFolder.foldCall(new Call("cast", List.of(expression), type));
     }
 
     static DataType findCommonType(List<Expression> expressions) {
@@ -76,6 +72,7 @@ public final class Coercions {
         Expression converted =
                 castExpression(operand, TypeRules.isTemporal(otherType) ? DataType.DATETIME : DataType.DOUBLE);
         if (TypeRules.isExact(otherType)
+                && converted instanceof Constant
                 && operand instanceof Constant constant
                 && constant.getValue() instanceof String text) {
             return Constant.of(Casts.convertToDecimal(text));

@@ -2,8 +2,6 @@ package io.cinder.sql.expression;
 
 import static io.cinder.sql.expression.Coercions.castExpression;
 
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
@@ -28,11 +26,7 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime) {
     /// @param function a lower-case function name, or an operator
     public Expression bindCall(String function, List<Expression> arguments) {
         Expression bound = bindSpecialForm(new Invocation(function, arguments));
-        if (bound instanceof Call call && call.arguments().stream().allMatch(Constant.class::isInstance)) {
-            ColumnVector result = Evaluator.compileExpression(call).evaluateBatch(new ColumnBatch(List.of(), 1));
-            return Constant.of(result.getObject(0), call.type());
-        }
-        return bound;
+        return bound instanceof Call call ? ConstantFolder.foldCall(call) : bound;
     }
 
     /// The average of integers is a DOUBLE, even if their sum is a DECIMAL.

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -81,10 +82,17 @@ public final class LogicalPlanner {
     private LogicalPlanner() {}
 
     /// @param database the database of unqualified table names
-    public static LogicalPlan planQuery(NormalizedQuery query, @Nullable String database, List<SourceTable> tables) {
+    /// @param checkAccess gets the database and name of each table as the query spells them, and throws to refuse
+    public static LogicalPlan planQuery(
+            NormalizedQuery query,
+            @Nullable String database,
+            List<SourceTable> tables,
+            BiConsumer<String, String> checkAccess) {
         try {
             SqlNode statement = SqlParser.create(query.text(), PARSER_CONFIG).parseQuery();
-            return planStatement(statement, createCatalogReader(database, tables));
+            CalciteCatalogReader catalog = createCatalogReader(database, tables);
+            return planStatement(
+                    statement, catalog, new QueryValidator(catalog, VALIDATOR_CONFIG, database, checkAccess));
         } catch (SqlParseException failure) {
             throw convertSyntaxError(query, failure);
         } catch (CalciteException failure) {
@@ -137,10 +145,8 @@ public final class LogicalPlanner {
                 CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
     }
 
-    private static LogicalPlan planStatement(SqlNode statement, CalciteCatalogReader catalog) {
+    private static LogicalPlan planStatement(SqlNode statement, CalciteCatalogReader catalog, SqlValidator validator) {
         Iterator<Integer> unnamedItems = findUnnamedItems(statement).iterator();
-        SqlValidator validator = SqlValidatorUtil.newValidator(
-                new OpaqueOperatorTable(), catalog, catalog.getTypeFactory(), VALIDATOR_CONFIG);
         RelOptCluster cluster = RelOptCluster.create(
                 new HepPlanner(HepProgram.builder().build()), new RexBuilder(catalog.getTypeFactory()));
         RelRoot root = new SqlToRelConverter(

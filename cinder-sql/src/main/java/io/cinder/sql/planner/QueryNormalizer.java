@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryNormalizer {
     static final String CONSTANT = "$constant";
     static final String CAST = "$cast";
+    static final String CONDITION = "$condition";
     static final String INTERVAL = "$interval";
 
     /// `a DIV b` becomes `a % $div() % b`, which has the same precedence.

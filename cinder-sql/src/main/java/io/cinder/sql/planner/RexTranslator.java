@@ -5,6 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Coercions;
+import io.cinder.sql.expression.ConstantFolder;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
@@ -30,6 +31,12 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
     }
 
     public Expression translateExpression(RexNode node) {
+        Expression expression = translateNode(node);
+        ConstantFolder.checkConstants(expression);
+        return expression;
+    }
+
+    private Expression translateNode(RexNode node) {
         return switch (node) {
             case RexInputRef reference ->
                 new Expression.Reference(reference.getIndex(), inputTypes.get(reference.getIndex()));
@@ -49,10 +56,10 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
         List<RexNode> operands = call.getOperands();
         return switch (call.getKind()) {
             // These casts are between Calcite's placeholder types. A user's CAST is an internal function.
-            case CAST, PLUS_PREFIX -> translateExpression(operands.getFirst());
+            case CAST, PLUS_PREFIX -> translateNode(operands.getFirst());
             case MINUS_PREFIX ->
-                binder.bindCall("-", Constant.of(0L, DataType.TINYINT), translateExpression(operands.getFirst()));
-            case SEARCH -> translateExpression(RexUtil.expandSearch(RexBuilder.DEFAULT, null, call));
+                binder.bindCall("-", Constant.of(0L, DataType.TINYINT), translateNode(operands.getFirst()));
+            case SEARCH -> translateNode(RexUtil.expandSearch(RexBuilder.DEFAULT, null, call));
             default -> translateFunction(call.getOperator().getName().toLowerCase(Locale.ROOT), operands);
         };
     }
@@ -66,10 +73,13 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
         }
         return switch (name) {
             case QueryNormalizer.CONSTANT -> constants.get(RexLiteral.intValue(operands.getFirst()));
+            case QueryNormalizer.CONDITION ->
+                Coercions.castExpression(translateNode(operands.getFirst()), DataType.BOOLEAN);
             case QueryNormalizer.INTERVAL ->
                 throw new CinderException(
                         ErrorCode.INVALID_QUERY, "An INTERVAL must be added to or subtracted from a date");
-            default -> binder.bindCall(name, translateExpressions(operands));
+            default ->
+                binder.bindCall(name, operands.stream().map(this::translateNode).toList());
         };
     }
 
@@ -80,7 +90,7 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
         return switch (name) {
             case QueryNormalizer.CAST ->
                 Coercions.castExpression(
-                        translateExpression(left), translateExpression(right).type());
+                        translateNode(left), translateNode(right).type());
             case "date_add", "adddate" -> addInterval(left, right, 1);
             case "date_sub", "subdate" -> addInterval(left, right, -1);
             case "+", "-" ->
@@ -95,10 +105,10 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
 
     private Expression addInterval(RexNode time, RexNode interval, long sign) {
         boolean hasUnit = isCall(interval, QueryNormalizer.INTERVAL);
-        Expression count = translateExpression(hasUnit ? getOperand(interval, 0) : interval);
-        Expression unit = hasUnit ? translateExpression(getOperand(interval, 1)) : Constant.of("DAY");
+        Expression count = translateNode(hasUnit ? getOperand(interval, 0) : interval);
+        Expression unit = hasUnit ? translateNode(getOperand(interval, 1)) : Constant.of("DAY");
         return binder.bindCall(
-                "timestampadd", unit, binder.bindCall("*", Constant.of(sign), count), translateExpression(time));
+                "timestampadd", unit, binder.bindCall("*", Constant.of(sign), count), translateNode(time));
     }
 
     private static boolean isCall(RexNode node, String function) {

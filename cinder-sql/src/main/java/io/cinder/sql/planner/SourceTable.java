@@ -6,13 +6,23 @@ import java.util.List;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.schema.Wrapper;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
 
-/// A table that a query can name.
+/// A table that a query can name. `*` omits its columns with a negative ID.
 public record SourceTable(String databaseName, String name, List<Column> columns) {
     public static SourceTable of(TableScan scan) {
-        return scan.getTable().unwrapOrThrow(CalciteTable.class).source;
+        return of(scan.getTable());
+    }
+
+    static SourceTable of(Wrapper table) {
+        return table.unwrapOrThrow(CalciteTable.class).source;
+    }
+
+    boolean hasHiddenColumn(String columnName) {
+        return columns.stream()
+                .anyMatch(column -> column.id() < 0 && column.name().equals(columnName));
     }
 
     public String getQualifiedName() {

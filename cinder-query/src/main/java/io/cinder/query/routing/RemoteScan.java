@@ -1,0 +1,97 @@
+package io.cinder.query.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.rpc.Request;
+import io.cinder.query.scan.ScanRequest;
+import io.cinder.query.scan.ScanRequest.Page;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// A scan on one node, with the batches that were received but not yet read. Event loop.
+final class RemoteScan {
+    /// A page may take any time to compute. Repeating its request at this interval replaces a lost message, and notices
+    /// that the coordinator has declared the node down.
+    private static final Duration RESEND_INTERVAL = Duration.ofSeconds(3);
+
+    private final ScanRouter router;
+    private final Scheduler scheduler;
+    private final NodeId nodeId;
+    private final ScanRequest.Start start;
+    private final long startNanos;
+    private List<ByteBuffer> batches = new ArrayList<>();
+    private long bufferedBytes;
+
+    /// Null after the last page.
+    private @Nullable Request<Page> nextRequest;
+
+    private boolean isClosed;
+
+    RemoteScan(ScanRouter router, Scheduler scheduler, NodeId nodeId, ScanRequest.Start start) {
+        this.router = router;
+        this.scheduler = scheduler;
+        this.nodeId = nodeId;
+        this.start = start;
+        startNanos = scheduler.getNanoTime();
+        nextRequest = start;
+    }
+
+    NodeId getNodeId() {
+        return nodeId;
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    boolean isComplete() {
+        return nextRequest == null;
+    }
+
+    /// Returns the next page, which the caller passes to [#addPage].
+    CompletableFuture<Page> requestPage() {
+        long sentNanos = scheduler.getNanoTime();
+        return router.requestPage(nodeId, requireNonNull(nextRequest), RESEND_INTERVAL)
+                .exceptionallyCompose(
+                        error -> shouldResend(sentNanos) ? requestPage() : CompletableFuture.failedFuture(error));
+    }
+
+    void addPage(Page page) {
+        batches.addAll(page.batches());
+        bufferedBytes +=
+                page.batches().stream().mapToLong(ByteBuffer::remaining).sum();
+        nextRequest =
+                page.last() ? null : new ScanRequest.Continue(start.scanId(), page.executionId(), page.pageIndex() + 1);
+    }
+
+    List<ByteBuffer> takeBatches() {
+        List<ByteBuffer> taken = batches;
+        batches = new ArrayList<>();
+        bufferedBytes = 0;
+        return taken;
+    }
+
+    void close() {
+        isClosed = true;
+        batches.clear();
+        router.closeScan(nodeId, start.scanId());
+    }
+
+    private boolean shouldResend(long sentNanos) {
+        long nowNanos = scheduler.getNanoTime();
+        return !isClosed
+                && nowNanos - sentNanos >= RESEND_INTERVAL.toNanos()
+                && nowNanos - startNanos < start.timeout().toNanos()
+                && router.isAlive(nodeId);
+    }
+}

@@ -1,0 +1,7 @@
+package io.cinder.query.scan;
+
+import io.cinder.core.id.TabletId;
+import io.cinder.storage.replica.TabletSnapshot;
+
+/// A tablet of a scan, at the requested version.
+record OpenTablet(TabletId tabletId, TabletSnapshot snapshot) {}

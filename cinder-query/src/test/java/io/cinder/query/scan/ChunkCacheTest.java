@@ -1,0 +1,76 @@
+package io.cinder.query.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.sql.statement.DdlParser;
+import io.cinder.sql.statement.DdlStatement;
+import io.cinder.sql.statement.TokenCursor;
+import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.segment.VersionSet;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ChunkCacheTest {
+    private static final TableSchema SCHEMA = ((DdlStatement.CreateTable) DdlParser.parseStatement(new TokenCursor(
+                            "CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1"))
+                    .orElseThrow())
+            .schema();
+
+    /// Holds two of this test's chunks.
+    private final ChunkCache cache = new ChunkCache(1500);
+
+    private final SegmentSelection first = createSegment();
+    private final SegmentSelection second = createSegment();
+
+    @Test
+    void dropsSegmentThatTabletNoLongerHas() {
+        ColumnChunk chunk = scanTablet(1, first, second);
+        long sizeBytes = cache.getSizeBytes();
+        assertThat(scanTablet(1, first)).isSameAs(chunk);
+        assertThat(cache.getSizeBytes()).isEqualTo(sizeBytes / 2);
+    }
+
+    @Test
+    void evictsLeastRecentlyScannedTabletWhenFull() {
+        ColumnChunk retained = scanTablet(1, first);
+        ColumnChunk evicted = scanTablet(2, second);
+        scanTablet(1, first);
+        scanTablet(3, createSegment());
+        assertThat(scanTablet(1, first)).isSameAs(retained);
+        assertThat(scanTablet(2, second, createSegment(), createSegment())).isNotSameAs(evicted);
+        assertThat(cache.getSizeBytes()).isBetween(1L, 1500L);
+    }
+
+    @Test
+    void evictsTabletAfterOneIdleInterval() {
+        scanTablet(1, first);
+        cache.evictIdleTablets();
+        assertThat(cache.getSizeBytes()).isPositive();
+        cache.evictIdleTablets();
+        assertThat(cache.getSizeBytes()).isZero();
+    }
+
+    /// Reads all segments, and returns the chunk of the first.
+    private ColumnChunk scanTablet(int tabletId, SegmentSelection... segments) {
+        return cache.openTablet(new TabletId(tabletId), List.of(segments)).stream()
+                .map(segment -> segment.readChunk(0, SCHEMA.columns().getFirst()))
+                .toList()
+                .getFirst();
+    }
+
+    private static SegmentSelection createSegment() {
+        ColumnBatch batch = ColumnBatch.create(SCHEMA.getColumnTypes(), 1);
+        batch.addRow(List.of(1L));
+        ByteBuffer bytes =
+                new BatchEncoder().encodeBatch(SCHEMA, batch).getFirst().bytes();
+        return new SegmentSelection(Segment.open(SegmentSource.of(bytes)), VersionSet.ALL);
+    }
+}

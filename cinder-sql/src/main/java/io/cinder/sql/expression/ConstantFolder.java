@@ -1,0 +1,40 @@
+package io.cinder.sql.expression;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.sql.expression.Expression.Call;
+import io.cinder.sql.expression.Expression.Constant;
+import java.util.List;
+
+/// Evaluates calls of constants during planning.
+public final class ConstantFolder {
+    private ConstantFolder() {}
+
+    /// Keeps a call that fails, because it may be in a branch that no row takes.
+    static Expression foldCall(Call call) {
+        try {
+            return evaluateIfConstant(call);
+        } catch (CinderException deferred) {
+            return call;
+        }
+    }
+
+    /// Throws the error of any call that could not be folded and that every row would evaluate.
+    public static void checkConstants(Expression expression) {
+        if (expression instanceof Call call) {
+            boolean hasBranches =
+                    call.function().equals("case") || call.function().equals("coalesce");
+            (hasBranches ? call.arguments().subList(0, 1) : call.arguments()).forEach(ConstantFolder::checkConstants);
+            evaluateIfConstant(call);
+        }
+    }
+
+    private static Expression evaluateIfConstant(Call call) {
+        if (!call.arguments().stream().allMatch(Constant.class::isInstance)) {
+            return call;
+        }
+        ColumnVector result = Evaluator.compileExpression(call).evaluateBatch(new ColumnBatch(List.of(), 1));
+        return Constant.of(result.getObject(0), call.type());
+    }
+}

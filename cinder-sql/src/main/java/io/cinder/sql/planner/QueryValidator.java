@@ -1,0 +1,120 @@
+package io.cinder.sql.planner;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.runtime.CalciteException;
+import org.apache.calcite.schema.Wrapper;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.validate.IdentifierNamespace;
+import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.jspecify.annotations.Nullable;
+
+/// Adds access checks, hidden columns and numeric conditions to Calcite's validation of one query.
+final class QueryValidator extends SqlValidatorImpl {
+    private static final int JOIN_CONDITION_OPERAND_INDEX = 5;
+
+    private final @Nullable String database;
+    private final BiConsumer<String, String> checkAccess;
+
+    QueryValidator(
+            CalciteCatalogReader catalog,
+            Config config,
+            @Nullable String database,
+            BiConsumer<String, String> checkAccess) {
+        super(new OpaqueOperatorTable(), catalog, catalog.getTypeFactory(), config);
+        this.database = database;
+        this.checkAccess = checkAccess;
+    }
+
+    /// A table is authorized before its columns are used, and also if it is missing, so errors reveal no names.
+    @Override
+    protected void validateNamespace(SqlValidatorNamespace namespace, RelDataType targetRowType) {
+        try {
+            super.validateNamespace(namespace, targetRowType);
+        } catch (CalciteException failure) {
+            checkTableAccess(namespace);
+            throw failure;
+        }
+        if (namespace.getTable() != null) {
+            checkTableAccess(namespace);
+        }
+    }
+
+    private void checkTableAccess(SqlValidatorNamespace namespace) {
+        if (namespace instanceof IdentifierNamespace table) {
+            List<String> names = table.getId().names;
+            String databaseName = names.size() == 1 ? database : names.getFirst();
+            if (databaseName != null) {
+                checkAccess.accept(databaseName, names.get(Math.min(1, names.size() - 1)));
+            }
+        }
+    }
+
+    @Override
+    protected RelDataType validateSelectList(SqlNodeList items, SqlSelect select, RelDataType targetRowType) {
+        var visibleItems = new SqlNodeList(items.getParserPosition());
+        for (SqlNode item : items) {
+            boolean isStar = item instanceof SqlIdentifier identifier && identifier.isStar();
+            visibleItems.addAll(isStar ? excludeHiddenColumns(item, select) : List.of(item));
+        }
+        return super.validateSelectList(visibleItems, select, targetRowType);
+    }
+
+    private List<SqlNode> excludeHiddenColumns(SqlNode star, SqlSelect select) {
+        SqlNodeList columns = expandStar(SqlNodeList.of(star), select, false);
+        List<SqlNode> visibleColumns =
+                columns.stream().filter(column -> !isHidden(column, select)).toList();
+        return visibleColumns.size() == columns.size() ? List.of(star) : visibleColumns;
+    }
+
+    private boolean isHidden(SqlNode column, SqlSelect select) {
+        if (!(SqlUtil.stripAs(column) instanceof SqlIdentifier identifier)) {
+            return false;
+        }
+        SqlValidatorNamespace namespace = getSelectScope(select).fullyQualify(identifier).namespace;
+        Wrapper table = namespace == null ? null : namespace.getTable();
+        return table != null && SourceTable.of(table).hasHiddenColumn(identifier.names.getLast());
+    }
+
+    @Override
+    protected @Nullable SqlNode performUnconditionalRewrites(@Nullable SqlNode node, boolean underFrom) {
+        if (node instanceof SqlSelect select) {
+            select.setWhere(convertCondition(select.getWhere()));
+            select.setHaving(convertCondition(select.getHaving()));
+        } else if (node instanceof SqlJoin join) {
+            join.setOperand(JOIN_CONDITION_OPERAND_INDEX, convertCondition(join.getCondition()));
+        }
+        return super.performUnconditionalRewrites(node, underFrom);
+    }
+
+    /// Calcite accepts only a BOOLEAN as a condition, and MySQL any number.
+    private static @Nullable SqlNode convertCondition(@Nullable SqlNode condition) {
+        if (condition instanceof SqlCall call && call.isA(EnumSet.of(SqlKind.AND, SqlKind.OR, SqlKind.NOT))) {
+            for (int index = 0; index < call.operandCount(); index++) {
+                call.setOperand(index, convertCondition(call.operand(index)));
+            }
+        }
+        if (condition == null
+                || !(condition.isA(SqlKind.BINARY_ARITHMETIC)
+                        || condition.getKind() == SqlKind.IDENTIFIER
+                        || condition.getKind() == SqlKind.OTHER_FUNCTION)) {
+            return condition;
+        }
+        var name = new SqlIdentifier(QueryNormalizer.CONDITION, condition.getParserPosition());
+        return new SqlUnresolvedFunction(name, null, null, null, null, SqlFunctionCategory.USER_DEFINED_FUNCTION)
+                .createCall(condition.getParserPosition(), condition);
+    }
+}
