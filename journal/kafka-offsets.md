@@ -31,3 +31,12 @@ one poll interval, and leaves one recovery path for every failure.
 Doris treats a field without a column as text, and SQL computes with text in floating point. `id = code + 2` would then
 store 9007199254740994 for the code 9007199254740993, and `amount = price * 100` would reject ordinary prices as
 inexact. So the planner binds the expressions twice, and parses a field as a decimal if all its uses are numeric.
+
+## Evidence
+
+With the comparison of start offsets removed, seeds 4 and 6 of the first 7 of `RoutineLoadSimulationTest` fail, so the
+simulation does reach the case of an overtaken task.
+
+The only benchmark run so far was a functional check: 1 s phases, no warm-up, and a load average of 20 on 8 cores. It
+gave an append-to-visible p99 of 836 ms, and consumption resumed 2.7 s after a node was killed. Its CPU and push
+figures measure only JIT compilation, so the two backlog targets are still unmeasured.

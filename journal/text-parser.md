@@ -67,3 +67,12 @@ The goals for sales were not reached, and four shapes were under 300. Sales runs
 which would be about 1,300 under the prototype's conditions; that is an extrapolation. In sales CSV, strings now take
 35% of the profile, numbers 25%, the index 14% and dates 10%. In JSON, the scanner takes half: each member's position
 depends on the previous one, so a structural index is the next thing to try.
+
+## Files as users save them
+
+About 210 variants of CSV, TSV and JSON samples were pushed to a cluster. Two kinds loaded other rows without an error:
+
+- A space after each separator stayed in every string. Such input now needs `trim_space`, set to either value. A first
+  rule that judged one row refused valid random CSV in the property test, and a second missed files with quoted fields.
+- A line of only separators becomes a row of NULLs and empty strings if the table allows those. That stays, because it
+  is also the only spelling of such a row.

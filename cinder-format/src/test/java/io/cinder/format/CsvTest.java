@@ -170,7 +170,8 @@ class CsvTest {
 
     @Test
     void asksWhetherASpaceAfterEverySeparatorIsText() {
-        assertThatThrownBy(() -> parse(createPlan(STRINGS), "a, b, c")).hasMessageContaining("set trim_space");
+        assertThatThrownBy(() -> parse(createPlan(STRINGS), "a, b, c\nd, e,\"f\""))
+                .hasMessageContaining("set trim_space");
         assertThat(parse(createPlan(STRINGS, "trim_space=true"), "a, b, c").getValidRows())
                 .containsExactly(List.of("a", "b", "c"));
         assertThat(parse(createPlan(STRINGS, "trim_space=false"), "a, b, c").getValidRows())

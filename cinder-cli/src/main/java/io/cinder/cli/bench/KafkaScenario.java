@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,7 +30,8 @@ record KafkaScenario(BenchContext context) {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(20);
     /// With the interval, about 10,000 rows a second.
     private static final int SEND_BYTES = 20_000;
-    private static final long DEFAULT_BACKLOG_BYTES = 500_000_000;
+    /// Each backlog has this many bytes for each second of `--duration`.
+    private static final long BACKLOG_BYTES_PER_SECOND = 32_000_000;
     private static final int CONCURRENT_PUSHES_PER_SECOND = 20;
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
     /// Reading the offsets costs the servers CPU time, so it is rare while that is measured.
@@ -176,7 +176,7 @@ record KafkaScenario(BenchContext context) {
         producer.feed.setPaused(true);
         long initialBytes = producer.sentBytes;
         while (producer.sentBytes - initialBytes
-                < Objects.requireNonNullElse(context.options().totalBytes, DEFAULT_BACKLOG_BYTES)) {
+                < BACKLOG_BYTES_PER_SECOND * context.options().getDuration().toSeconds()) {
             producer.sendRows();
         }
         producer.feed.flushRecords();

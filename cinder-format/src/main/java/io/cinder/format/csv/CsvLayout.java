@@ -30,7 +30,9 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
         cursor.setInput(buffer, start, end);
         int spaceCount = 0;
         while (spaceCount < SPACING_SAMPLE_COUNT && cursor.getPosition() < end) {
-            if (cursor.readField() == CsvCursor.Terminator.SEPARATOR) {
+            // A quoted field cannot start with a space, so it is no evidence either way.
+            if (cursor.readField() == CsvCursor.Terminator.SEPARATOR
+                    && (cursor.getPosition() == end || buffer[cursor.getPosition()] != syntax.quote())) {
                 if (cursor.getPosition() == end || buffer[cursor.getPosition()] != ' ') {
                     return;
                 }
