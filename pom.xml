@@ -31,6 +31,8 @@
     <module>cinder-cli</module>
     <module>cinder-simulation</module>
     <module>cinder-tests</module>
+    <module>cinder-flink-doris-tests</module>
+    <module>cinder-flink-starrocks-tests</module>
   </modules>
 
   <properties>
