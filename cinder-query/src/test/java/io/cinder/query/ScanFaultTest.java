@@ -111,6 +111,16 @@ class ScanFaultTest {
     }
 
     @Test
+    void readsOnlyFromNodesOfSameClusterEpoch() {
+        assertThat(loadTable(new SimulatedQueryCluster(1, QueryConfig.DEFAULT, List.of(1, 0, 0, 1)))
+                        .queryRows(TOTALS_QUERY))
+                .containsExactly(TOTALS);
+        SimulatedQueryCluster cluster =
+                loadTable(new SimulatedQueryCluster(1, QueryConfig.DEFAULT, List.of(1, 0, 0, 0)));
+        assertThatThrownBy(() -> cluster.queryRows(TOTALS_QUERY)).hasMessageContaining("clusterEpoch=0");
+    }
+
+    @Test
     void streamsTabletsThatExceedBuffer() {
         SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
         assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000).doesNotHaveDuplicates();
@@ -137,10 +147,13 @@ class ScanFaultTest {
         return createCluster(seed, 1 << 24, SPLITTING);
     }
 
-    /// Each tablet has four segments, and its rows take several pages.
     private static SimulatedQueryCluster createCluster(long seed, long maxQueryMemoryBytes, RoutingConfig routing) {
-        var cluster = new SimulatedQueryCluster(
-                seed, new QueryConfig(1 << 24, maxQueryMemoryBytes, new ScanConfig(1 << 20, 100, 100), routing));
+        return loadTable(new SimulatedQueryCluster(
+                seed, new QueryConfig(1 << 24, maxQueryMemoryBytes, new ScanConfig(1 << 20, 100, 100), routing)));
+    }
+
+    /// Each tablet has four segments, and its rows take several small pages.
+    private static SimulatedQueryCluster loadTable(SimulatedQueryCluster cluster) {
         cluster.tables.createTable("CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 16");
         Lists.partition(LongStream.range(0, 1000).mapToObj(List::of).toList(), 250)
                 .forEach(rows -> cluster.tables.loadRows("t", rows));

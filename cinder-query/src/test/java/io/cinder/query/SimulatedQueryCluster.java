@@ -34,6 +34,10 @@ final class SimulatedQueryCluster {
     private boolean isSimulating;
 
     SimulatedQueryCluster(long seed, QueryConfig config) {
+        this(seed, config, List.of(0, 0, 0, 0));
+    }
+
+    SimulatedQueryCluster(long seed, QueryConfig config, List<Integer> clusterEpochs) {
         simulation = new Simulation(seed);
         processes = IntStream.range(0, 4)
                 .mapToObj(index -> simulation.addProcess("node-" + index))
@@ -41,7 +45,7 @@ final class SimulatedQueryCluster {
         tables = new InMemoryTables(
                 processes.stream().map(SimulatedProcess::getAddress).toList());
         engine = processes.stream()
-                .map(process -> createEngine(process, config))
+                .map(process -> createEngine(process, config, clusterEpochs.get(processes.indexOf(process))))
                 .toList()
                 .getFirst();
     }
@@ -84,7 +88,7 @@ final class SimulatedQueryCluster {
                 .orElseThrow();
     }
 
-    private QueryEngine createEngine(SimulatedProcess process, QueryConfig config) {
+    private QueryEngine createEngine(SimulatedProcess process, QueryConfig config, int clusterEpoch) {
         Environment simulated = process.getEnvironment();
         var environment = new Environment(
                 new SteppingScheduler(simulated.scheduler()),
@@ -94,7 +98,7 @@ final class SimulatedQueryCluster {
                 simulated.random());
         registries.add(new PrometheusRegistry());
         return new DistributedQueryEngine(
-                new NodeContext(environment, null, process.getRpc(), null, tables, 0),
+                new NodeContext(environment, null, process.getRpc(), null, tables, clusterEpoch),
                 tables,
                 config,
                 registries.getLast());

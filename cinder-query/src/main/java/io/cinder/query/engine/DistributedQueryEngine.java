@@ -77,8 +77,15 @@ public final class DistributedQueryEngine implements QueryEngine {
         metadata = node.metadata();
         memoryPool = new QueryMemoryPool(config.maxTotalMemoryBytes(), config.maxQueryMemoryBytes());
         router = new ScanRouter(
-                environment, node.rpc(), metadata::findCachedNode, config.routing(), memoryPool, registry);
-        new ScanService(environment, replicas, config.scan(), memoryPool, registry).registerHandlers(node.rpc());
+                environment,
+                node.clusterEpoch(),
+                node.rpc(),
+                metadata::findCachedNode,
+                config.routing(),
+                memoryPool,
+                registry);
+        new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry)
+                .registerHandlers(node.rpc());
         durations = Histogram.builder()
                 .name("cinder_query_duration_seconds")
                 .help("Time from planning until the result is closed")

@@ -149,7 +149,8 @@ public final class DistributedScan {
         List<ScanRequest.TabletVersion> versions = assigned.stream()
                 .map(tablet -> new ScanRequest.TabletVersion(tablet.target.tabletId(), tablet.target.version()))
                 .toList();
-        var request = new ScanRequest.Start(environment.random().nextLong(), fragment, versions, getRemainingTime());
+        var request = new ScanRequest.Start(
+                environment.random().nextLong(), router.getClusterEpoch(), fragment, versions, getRemainingTime());
         var attempt = new Attempt(new RemoteScan(router, scheduler, nodeId, request), assigned);
         pendingAttempts.add(attempt);
         assigned.forEach(tablet -> tablet.pendingAttempts.add(attempt));

@@ -24,6 +24,7 @@ import java.util.function.Function;
 /// Starts distributed scans, and remembers which nodes were recently slow. Event loop.
 public final class ScanRouter {
     private final Environment environment;
+    private final int clusterEpoch;
     private final Rpc rpc;
     private final Function<NodeId, Optional<NodeDescriptor>> findNode;
     private final RoutingConfig config;
@@ -34,12 +35,14 @@ public final class ScanRouter {
     /// @param findNode such as [MetadataClient#findCachedNode]
     public ScanRouter(
             Environment environment,
+            int clusterEpoch,
             Rpc rpc,
             Function<NodeId, Optional<NodeDescriptor>> findNode,
             RoutingConfig config,
             QueryMemoryPool memoryPool,
             PrometheusRegistry registry) {
         this.environment = environment;
+        this.clusterEpoch = clusterEpoch;
         this.rpc = rpc;
         this.findNode = findNode;
         this.config = config;
@@ -68,6 +71,10 @@ public final class ScanRouter {
 
     void closeScan(NodeId nodeId, long scanId) {
         findNode.apply(nodeId).ifPresent(node -> rpc.send(node.address(), new ScanRequest.Close(scanId)));
+    }
+
+    int getClusterEpoch() {
+        return clusterEpoch;
     }
 
     void countRequest(String reason) {

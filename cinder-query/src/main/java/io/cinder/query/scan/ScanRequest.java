@@ -20,9 +20,10 @@ public sealed interface ScanRequest extends Message {
     record TabletVersion(TabletId tabletId, long version) {}
 
     /// @param scanId chosen at random by the caller
+    /// @param clusterEpoch the epoch of the versions, which a recovered cluster assigns again to other rows
     /// @param timeout the node discards the scan after this
     @TypeId(450)
-    record Start(long scanId, PlanNode fragment, List<TabletVersion> tablets, Duration timeout)
+    record Start(long scanId, int clusterEpoch, PlanNode fragment, List<TabletVersion> tablets, Duration timeout)
             implements ScanRequest, Request<Page> {}
 
     @TypeId(451)

@@ -25,6 +25,7 @@ public final class ScanService {
     private record OpenScan(ScanExecution execution, Cancellable expiry) {}
 
     private final Environment environment;
+    private final int clusterEpoch;
     private final ReplicaReader replicas;
     private final ScanConfig config;
     private final QueryMemoryPool memoryPool;
@@ -34,11 +35,13 @@ public final class ScanService {
 
     public ScanService(
             Environment environment,
+            int clusterEpoch,
             ReplicaReader replicas,
             ScanConfig config,
             QueryMemoryPool memoryPool,
             PrometheusRegistry registry) {
         this.environment = environment;
+        this.clusterEpoch = clusterEpoch;
         this.replicas = replicas;
         this.config = config;
         this.memoryPool = memoryPool;
@@ -67,6 +70,12 @@ public final class ScanService {
     }
 
     private CompletableFuture<Page> startScan(ScanRequest.Start request) {
+        if (request.clusterEpoch() != clusterEpoch) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "Requested clusterEpoch=%d, but the node has clusterEpoch=%d"
+                            .formatted(request.clusterEpoch(), clusterEpoch)));
+        }
         OpenScan existing = scans.get(request.scanId());
         if (existing != null) {
             return existing.execution().getPage(0);

@@ -117,10 +117,17 @@ public final class SimulatedNode extends SimulatedServer {
         extraServices.forEach(starter -> starter.accept(loader));
         var _ = new FileTaskRunner(context, settings.fileTasks(), _ -> fileStore, storage.getPieceMerger());
         var memoryPool = new QueryMemoryPool(QUERY_MEMORY_BYTES, QUERY_MEMORY_BYTES);
-        new ScanService(context.environment(), storage.getReplicaReader(), settings.scan(), memoryPool, registry)
+        new ScanService(
+                        context.environment(),
+                        context.clusterEpoch(),
+                        storage.getReplicaReader(),
+                        settings.scan(),
+                        memoryPool,
+                        registry)
                 .registerHandlers(context.rpc());
         var router = new ScanRouter(
                 context.environment(),
+                context.clusterEpoch(),
                 context.rpc(),
                 context.metadata()::findCachedNode,
                 RoutingConfig.DEFAULT,
