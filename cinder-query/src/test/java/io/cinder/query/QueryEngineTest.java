@@ -151,6 +151,19 @@ class QueryEngineTest {
     }
 
     @Test
+    void computesVarianceOfValuesWithLargeMean() {
+        String sql =
+                "SELECT VARIANCE(value + 1000000000000), STDDEV(value * 0.5), VAR_SAMP(value) FROM t WHERE value < ?";
+        assertThat(cluster.queryRows(sql, session, 7L)).containsExactly("4.0|1.0|" + 28.0 / 6);
+        assertThat(cluster.queryRows(sql, session, 1L)).containsExactly("0.0|0.0|NULL");
+        assertThat(cluster.queryRows(sql, session, 0L)).containsExactly("NULL|NULL|NULL");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT STDDEV(value / 2) FROM t"))
+                .hasMessageContaining("type=DOUBLE");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT STDDEV(value) OVER () FROM t"))
+                .hasMessageContaining("OVER");
+    }
+
+    @Test
     void acceptsNumberAsCondition() {
         assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 1")).containsExactly("300");
         assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 0")).containsExactly("0");

@@ -58,6 +58,9 @@ final class AggregatePlanner {
                         arguments.getFirst().type(),
                         addSum(arguments.getFirst(), call.isDistinct()),
                         addAggregation(Kind.COUNT, arguments, call.isDistinct()));
+            case "var_pop", "var_samp" -> addVariance(arguments.getFirst(), name.endsWith("samp"), call.isDistinct());
+            case "stddev_pop", "stddev_samp" ->
+                binder.bindCall("sqrt", addVariance(arguments.getFirst(), name.endsWith("samp"), call.isDistinct()));
             case "min", "any_value" -> addAggregation(Kind.MIN, arguments, false);
             case "max" -> addAggregation(Kind.MAX, arguments, false);
             case "single_value" -> addAggregation(Kind.SINGLE_VALUE, arguments, false);
@@ -79,6 +82,28 @@ final class AggregatePlanner {
                         .map(argument -> binder.bindCall(
                                 "if", inputColumns.get(call.filterArg), argument, Expression.Constant.NULL))
                         .toList();
+    }
+
+    /// `n * SUM(x * x) - SUM(x) * SUM(x)` can lose all digits in floating point, so it is computed in decimals.
+    private Expression addVariance(Expression argument, boolean isSample, boolean distinct) {
+        if (distinct || !TypeRules.isExact(argument.type())) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "A variance requires an integer or a DECIMAL, without DISTINCT: type=%s, distinct=%b"
+                            .formatted(argument.type(), distinct));
+        }
+        Expression value = Coercions.castExpression(
+                argument,
+                DataType.ofDecimal(
+                        DataType.MAX_DECIMAL_PRECISION, argument.type().scale()));
+        Expression count = addAggregation(Kind.COUNT, List.of(argument), false);
+        Expression sum = addSum(value, false);
+        Expression squareSum = addSum(binder.bindCall("*", value, value), false);
+        Expression numerator =
+                binder.bindCall("-", binder.bindCall("*", count, squareSum), binder.bindCall("*", sum, sum));
+        Expression divisor = isSample ? binder.bindCall("-", count, Expression.Constant.of(1L)) : count;
+        return binder.bindCall(
+                "/", binder.bindCall("/", Coercions.castExpression(numerator, DataType.DOUBLE), count), divisor);
     }
 
     private Expression addSum(Expression argument, boolean distinct) {

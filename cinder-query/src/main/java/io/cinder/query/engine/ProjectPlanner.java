@@ -84,6 +84,8 @@ final class ProjectPlanner extends RexShuttle {
                 binder.bindAverage(
                         argument.type(), addWindow(Kind.SUM, argument, frame), addWindow(Kind.COUNT, argument, frame));
             case "ANY_VALUE" -> addWindow(Kind.MIN, argument, frame);
+            case "VAR_POP", "VAR_SAMP", "STDDEV_POP", "STDDEV_SAMP" ->
+                throw new CinderException(ErrorCode.UNSUPPORTED, name + " cannot have an OVER clause");
             default -> addWindow(Kind.valueOf(name), argument, frame);
         };
     }

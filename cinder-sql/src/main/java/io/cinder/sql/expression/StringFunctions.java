@@ -76,6 +76,39 @@ final class StringFunctions {
                 List.of(STRING, STRING),
                 row -> row.getString(0).endsWith(row.getString(1)));
         registry.addFunction("like", new ScalarFunction(2, 3, _ -> List.of(STRING), _ -> BOOLEAN, LikeMatcher::new));
+        registry.addFunction(
+                "regexp_like", new ScalarFunction(2, 2, _ -> List.of(STRING), _ -> BOOLEAN, RegexpMatcher::new));
+        registry.addFunction("$trim_both", defineTrim(true, true));
+        registry.addFunction("$trim_leading", defineTrim(true, false));
+        registry.addFunction("$trim_trailing", defineTrim(false, true));
+    }
+
+    /// The arguments are the string to remove, which is a space if omitted, and the text.
+    private static ScalarFunction defineTrim(boolean trimsStart, boolean trimsEnd) {
+        return ScalarFunction.of(
+                        STRING,
+                        List.of(STRING),
+                        row -> trimText(
+                                row.getString(row.getCount() - 1),
+                                row.getCount() == 1 ? " " : row.getString(0),
+                                trimsStart,
+                                trimsEnd))
+                .withArgumentCount(1, 2);
+    }
+
+    private static String trimText(String text, String removed, boolean trimsStart, boolean trimsEnd) {
+        if (removed.isEmpty()) {
+            return text;
+        }
+        int start = 0;
+        int end = text.length();
+        while (trimsStart && text.startsWith(removed, start)) {
+            start += removed.length();
+        }
+        while (trimsEnd && end - removed.length() >= start && text.startsWith(removed, end - removed.length())) {
+            end -= removed.length();
+        }
+        return text.substring(start, end);
     }
 
     private static ScalarFunction defineMapping(UnaryOperator<String> mapping) {

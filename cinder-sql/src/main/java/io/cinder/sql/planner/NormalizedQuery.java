@@ -65,7 +65,7 @@ public record NormalizedQuery(String sql, List<Token> tokens, String text, List<
         return tokens.get(start).matches("DISTINCT") || tokens.get(start).matches("ALL") ? start + 1 : start;
     }
 
-    private static int getDepthChange(Token token) {
+    static int getDepthChange(Token token) {
         return Boolean.compare(token.matches("("), token.matches(")"));
     }
 }

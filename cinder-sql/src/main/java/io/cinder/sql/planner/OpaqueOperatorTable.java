@@ -63,6 +63,9 @@ final class OpaqueOperatorTable implements SqlOperatorTable {
             case "dense_rank" -> SqlStdOperatorTable.DENSE_RANK;
             case "sum", "avg", "min", "max", "any_value", "lag", "lead", "first_value", "last_value" ->
                 new OpaqueAggregate(name);
+            case "var_pop", "var_samp", "stddev_pop", "stddev_samp" -> new OpaqueAggregate(name);
+            case "variance" -> new OpaqueAggregate("var_pop");
+            case "stddev", "std" -> new OpaqueAggregate("stddev_pop");
             default ->
                 new SqlFunction(
                         name,
@@ -77,7 +80,7 @@ final class OpaqueOperatorTable implements SqlOperatorTable {
     /// Calcite accepts only a BOOLEAN as a condition.
     private static @Nullable RelDataType inferReturnType(SqlOperatorBinding call) {
         boolean isBoolean = switch (call.getOperator().getName()) {
-            case QueryNormalizer.CONDITION, "isnull", "starts_with", "ends_with" -> true;
+            case QueryNormalizer.CONDITION, "isnull", "regexp_like", "starts_with", "ends_with" -> true;
             case "if", "coalesce", "ifnull", "nvl" ->
                 call.getOperandCount() > 0
                         && SqlTypeUtil.isBoolean(call.collectOperandTypes().getLast());

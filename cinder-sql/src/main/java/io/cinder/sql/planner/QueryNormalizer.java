@@ -202,9 +202,28 @@ final class QueryNormalizer {
                 matchesAny(1, "(") && matchesAny(3, "FROM")
                         ? consumeTokens(3, openCall(peekToken(2).text(), Scope.PLAIN))
                         : null;
+            case "REGEXP", "RLIKE" -> "SIMILAR TO";
+            case "TRIM" -> matchesAny(1, "(") && hasFromArgument() ? rewriteTrim() : null;
             case "INTERVAL" -> openCall(INTERVAL, Scope.INTERVAL);
             default -> null;
         };
+    }
+
+    private boolean hasFromArgument() {
+        for (int distance = 2, depth = 1; depth > 0 && peekToken(distance).kind() != Token.Kind.END; distance++) {
+            if (depth == 1 && matchesAny(distance, "FROM")) {
+                return true;
+            }
+            depth += NormalizedQuery.getDepthChange(peekToken(distance));
+        }
+        return false;
+    }
+
+    private String rewriteTrim() {
+        boolean hasSide = matchesAny(2, "BOTH", "LEADING", "TRAILING");
+        String side = hasSide ? peekToken(2).text().toLowerCase(Locale.ROOT) : "both";
+        int sideTokenCount = matchesAny(3, "FROM") ? 2 : 1;
+        return consumeTokens(hasSide ? 1 + sideTokenCount : 1, openCall("$trim_" + side, Scope.KEYWORD_ARGUMENTS));
     }
 
     private String openCall(String function, Scope scope) {

@@ -59,6 +59,8 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
             case CAST, PLUS_PREFIX -> translateNode(operands.getFirst());
             case MINUS_PREFIX ->
                 binder.bindCall("-", Constant.of(0L, DataType.TINYINT), translateNode(operands.getFirst()));
+            // REGEXP is parsed as SIMILAR TO, which has the same precedence.
+            case SIMILAR -> translateFunction("regexp_like", operands);
             case SEARCH -> translateNode(RexUtil.expandSearch(RexBuilder.DEFAULT, null, call));
             default -> translateFunction(call.getOperator().getName().toLowerCase(Locale.ROOT), operands);
         };

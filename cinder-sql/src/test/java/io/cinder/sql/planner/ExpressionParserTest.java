@@ -43,6 +43,13 @@ class ExpressionParserTest {
             LENGTH(text) * 10 + CHAR_LENGTH(text) -> 63
             SUBSTRING(text FROM -2 FOR 1) -> 😀
             POSITION('_' IN text) -> 3
+            text REGEXP '^a._$' AND text NOT RLIKE 'A' AND value REGEXP '[0-9]{1,3}' -> true
+            RPAD('', 5000, 'a') REGEXP '(a+)+b' -> false
+            text REGEXP NULL -> NULL
+            TRIM('xy' FROM 'xyxyaxy') -> a
+            TRIM(BOTH 'aa' FROM 'aaa') -> a
+            TRIM(TRAILING '_' FROM TRIM(SUBSTRING(text FROM 2))) -> 😀
+            CONCAT(TRIM(LEADING FROM '  a '), '.') -> a .
             LPAD(value, 4, 'xy') -> xyx7
             text LIKE 'a_\\_' AND text NOT LIKE 'a!_%' ESCAPE '!' -> true
             time + INTERVAL 1 MONTH -> 2027-02-28 13:05:09.000001
@@ -67,6 +74,8 @@ class ExpressionParserTest {
             time + INTERVAL 9000 YEAR -> out of range
             time + 1 -> requires numbers
             no_such_function(1) -> Unknown function
+            text REGEXP '(' -> Invalid REGEXP pattern
+            text REGEXP '((a{1000}){1000}){1000}' -> maxExpandedLength
             UPPER() -> argumentCount=0
             missing -> Column 'missing' not found
             SUM(value) -> must not contain an aggregate
