@@ -75,7 +75,7 @@ public final class Values {
     public static String formatValue(Object value) {
         return switch (value) {
             case BigDecimal decimal -> decimal.toPlainString();
-            case LocalDateTime dateTime -> DATETIME_FORMAT.format(dateTime);
+            case LocalDateTime dateTime -> formatDateTime(dateTime);
             default -> value.toString();
         };
     }
@@ -92,6 +92,25 @@ public final class Values {
             case DATETIME -> LocalDateTime.parse(text, DATETIME_FORMAT);
             case CHAR, VARCHAR, STRING -> text;
         };
+    }
+
+    /// Equals [#DATETIME_FORMAT], which is too slow for large results.
+    private static String formatDateTime(LocalDateTime dateTime) {
+        var text = new StringBuilder(32).append(dateTime.toLocalDate());
+        appendTwoDigits(text.append(' '), dateTime.getHour());
+        appendTwoDigits(text.append(':'), dateTime.getMinute());
+        appendTwoDigits(text.append(':'), dateTime.getSecond());
+        if (dateTime.getNano() > 0) {
+            text.append('.');
+        }
+        for (int nanos = dateTime.getNano(), unitNanos = 100_000_000; nanos > 0; nanos %= unitNanos, unitNanos /= 10) {
+            text.append(nanos / unitNanos);
+        }
+        return text.toString();
+    }
+
+    private static void appendTwoDigits(StringBuilder text, int value) {
+        text.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
     }
 
     private static long flipNegativeMagnitude(long bits) {

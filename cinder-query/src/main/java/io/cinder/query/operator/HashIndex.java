@@ -26,6 +26,14 @@ final class HashIndex {
         return slot;
     }
 
+    /// Returns the entry in the first slot of a search for `hash`, or [#ABSENT] if it has another hash. No branch
+    /// depends on the slot, so the cache misses of consecutive calls overlap.
+    int peekEntry(int hash) {
+        long content = slots[hash & (slots.length - 1)];
+        long matchMask = (((content >>> Integer.SIZE) ^ Integer.toUnsignedLong(hash)) - 1) >> 63;
+        return (int) (content & matchMask) - 1;
+    }
+
     /// Returns [#ABSENT] for an empty slot.
     int getEntry(int slot) {
         return (int) slots[slot] - 1;

@@ -24,6 +24,7 @@ final class StringInterner {
     private int cachedCount;
     private int[] uncachedEntries = new int[0];
     private int[] hashes = new int[0];
+    private int[] candidates = new int[0];
 
     StringDictionary getDictionary() {
         return dictionary;
@@ -75,6 +76,7 @@ final class StringInterner {
         if (uncachedEntries.length < rowCount) {
             uncachedEntries = new int[rowCount];
             hashes = new int[rowCount];
+            candidates = new int[rowCount];
         }
         int[] sourceCodes = strings.getCodes();
         boolean[] nulls = strings.getNulls();
@@ -98,8 +100,14 @@ final class StringInterner {
                     source.getBytes(), source.getOffsets()[sourceCode], source.getLength(sourceCode));
         }
         for (int entry = 0; entry < entryCount; entry++) {
-            cachedCodes[uncachedEntries[entry]] =
-                    searchIndex(uncachedEntries[entry], hashes[entry], addsStrings) + CACHE_BIAS;
+            candidates[entry] = index.peekEntry(hashes[entry]);
+        }
+        for (int entry = 0; entry < entryCount; entry++) {
+            int sourceCode = uncachedEntries[entry];
+            int code = candidates[entry];
+            boolean isFound = code != HashIndex.ABSENT && dictionary.isEntryEqual(code, source, sourceCode);
+            cachedCodes[sourceCode] =
+                    (isFound ? code : searchIndex(sourceCode, hashes[entry], addsStrings)) + CACHE_BIAS;
         }
         cachedCount += entryCount;
     }

@@ -1,5 +1,7 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.VectorSupport;
+
 /// Stores integers in a fixed number of bits each, least significant bit first.
 ///
 /// Every load or store moves one unaligned word, which holds 56 bits at any bit offset: four narrow values or one
@@ -43,8 +45,10 @@ final class BitPacking {
     static void unpackValues(
             byte[] bytes, int position, int count, long base, int bitWidth, long[] target, int targetOffset) {
         long mask = -1L >>> -bitWidth;
-        int index = 0;
-        int bitOffset = 0;
+        int index = VectorSupport.IS_ENABLED
+                ? VectorBitUnpacker.unpackValues(bytes, position, count, base, bitWidth, target, targetOffset)
+                : 0;
+        int bitOffset = index * bitWidth;
         if (4 * bitWidth <= WORD_CAPACITY_BITS) {
             for (; index < count - 3; index += 4, bitOffset += 4 * bitWidth) {
                 long word = loadBits(bytes, position, bitOffset);
