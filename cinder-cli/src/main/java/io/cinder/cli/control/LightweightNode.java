@@ -2,6 +2,8 @@ package io.cinder.cli.control;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class LightweightNode implements PublishSubscriber.Applier {
     static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration HEARTBEAT_INTERVAL = StorageConfig.DEFAULT.heartbeatInterval();
     private static final Heartbeat.GapReport NO_GAPS = new Heartbeat.GapReport(0, List.of(), List.of());
     private static final long CAPACITY_BYTES = 1L << 40;
@@ -80,8 +83,16 @@ final class LightweightNode implements PublishSubscriber.Applier {
         return assignmentReadCount;
     }
 
+    /// Repeats a request that the leader refuses as overload, as the node's client would.
     <R> CompletableFuture<R> callLeader(LeaderRequest<R> request) {
-        return context.coordinator().call(request, TIMEOUT);
+        return context.coordinator().call(request, TIMEOUT).exceptionallyCompose(failure -> {
+            if (CinderException.from(failure).getCode() != ErrorCode.OVERLOADED) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            var delayed = new CompletableFuture<LeaderRequest<R>>();
+            getScheduler().schedule(RETRY_DELAY, () -> delayed.complete(request));
+            return delayed.thenCompose(this::callLeader);
+        });
     }
 
     CompletableFuture<BeginTransaction.Response> beginLoad(TableId tableId, @Nullable Label label) {
