@@ -83,7 +83,7 @@ final class BenchOptions {
             names = "--total-size",
             paramLabel = "SIZE",
             converter = Quantities.SizeConverter.class,
-            description = "Push this much instead of for a duration (steady and tiny-loads).")
+            description = "Push this much instead of for a duration (steady and tiny-loads); the input of file-load.")
     @Nullable
     Long totalBytes;
 
@@ -141,8 +141,9 @@ final class BenchOptions {
                 duplicateRatio >= 0 && duplicateRatio <= 1, "--duplicate-ratio=%s is outside 0..1", duplicateRatio);
         checkArgument(
                 totalBytes == null
+                        || scenario == Scenario.FILE_LOAD
                         || (duration == null && (scenario == Scenario.STEADY || scenario == Scenario.TINY_LOADS)),
-                "--total-size excludes --duration, and applies only to the scenarios steady and tiny-loads");
+                "--total-size applies only to the scenario file-load, and without --duration to steady and tiny-loads");
     }
 
     SalesTable.Shape getShape() {

@@ -104,6 +104,7 @@ record FileLoadScenario(BenchContext context) {
                 context.monitor().waitUntilSettled(), "The cluster did not settle after loading table=%s", tableName);
         double cpuSeconds = context.monitor().fetchAllMetrics().getCpuSeconds() - initialCpuSeconds;
         table.checkAllReplicas();
+        context.database().getClient().executeQuery(context.database().getName(), "DROP TABLE IF EXISTS " + tableName);
         return new Cost(megabytes, seconds, cpuSeconds);
     }
 

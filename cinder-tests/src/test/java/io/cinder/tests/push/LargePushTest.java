@@ -15,9 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargePushTest {
-    /// For the full size, run with `-Dcinder.heapMebibytes=256 -Dcinder.pushMegabytes=2000`.
-    private static final int HEAP_MEBIBYTES = Integer.getInteger("cinder.heapMebibytes", 128);
-    private static final int PUSH_MEGABYTES = Integer.getInteger("cinder.pushMegabytes", 200);
+    /// For the full size, run with `-Dcinder.pushMegabytes=2000`.
+    private static final int PUSH_MEGABYTES = Integer.getInteger("cinder.pushMegabytes", 300);
 
     private static final int ROWS_PER_MEGABYTE = 10_000;
 
@@ -26,7 +25,7 @@ class LargePushTest {
         try (TestCluster cluster = TestCluster.start(options -> {
                     options.coordinatorCount = 1;
                     options.nodeCount = 1;
-                    options.nodeHeapMebibytes = HEAP_MEBIBYTES;
+                    options.nodeHeapMebibytes = 256;
                 });
                 var client = new CinderClient(cluster.getLocalCluster()
                         .getClientConfig()
