@@ -164,6 +164,20 @@ class QueryEngineTest {
     }
 
     @Test
+    void returnsEachGroupOnceAfterParallelMerge() {
+        var large = new SimulatedQueryCluster(1, QueryConfig.DEFAULT);
+        large.tables.createTable("CREATE TABLE big (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 8");
+        large.tables.loadRows(
+                "big", LongStream.range(0, 90_000).mapToObj(List::of).toList());
+        for (String key : List.of("k", "CONCAT(k)", "CAST(k AS DECIMAL(30, 2)), CONCAT(k % 7)", "LPAD(k, 300, 'x')")) {
+            assertThat(large.queryRows("SELECT COUNT(*), MIN(n), MAX(n), SUM(s) FROM (SELECT COUNT(*) n, SUM(id) s "
+                            + "FROM (SELECT id, NULLIF(id % 30000, 0) k FROM big) x GROUP BY " + key + ") y"))
+                    .as(key)
+                    .containsExactly("30000|3|3|4049955000");
+        }
+    }
+
+    @Test
     void acceptsNumberAsCondition() {
         assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 1")).containsExactly("300");
         assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 0")).containsExactly("0");

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.Catalog;
@@ -47,6 +48,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -125,14 +128,17 @@ public final class DistributedQueryEngine implements QueryEngine {
 
         var context = new ExecutionContext(memoryPool, deadline::checkActive);
         List<GatherOperator> gathers = new ArrayList<>();
-        var factory = new OperatorFactory(context, source -> {
-            if (source instanceof PlanNode.Gather gather) {
-                gathers.add(new GatherOperator(
-                        environment.scheduler(), router, gather, selectTablets.apply(gather), deadline));
-                return gathers.getLast();
-            }
-            return systemTables.openTable((PlanNode.SystemScan) source, session);
-        });
+        var factory = new OperatorFactory(
+                context,
+                source -> {
+                    if (source instanceof PlanNode.Gather gather) {
+                        gathers.add(new GatherOperator(
+                                environment.scheduler(), router, gather, selectTablets.apply(gather), deadline));
+                        return gathers.getLast();
+                    }
+                    return systemTables.openTable((PlanNode.SystemScan) source, session);
+                },
+                tasks -> deadline.awaitResult(runOnWorkers(tasks)));
         return new RunningQuery(
                 describeColumns(query, resolved.plan(), root),
                 resolved.snapshotIndex(),
@@ -196,6 +202,16 @@ public final class DistributedQueryEngine implements QueryEngine {
         }
         getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
         return new CatalogPlan(catalog, plan);
+    }
+
+    private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks) {
+        return CompletableFuture.completedFuture(tasks)
+                .thenComposeAsync(
+                        _ -> CompletableFuture.allOf(tasks.stream()
+                                .map(task ->
+                                        environment.workers().submit(WorkClass.QUERY, Executors.callable(task, true)))
+                                .toArray(CompletableFuture<?>[]::new)),
+                        environment.scheduler());
     }
 
     private ClusterSnapshot takeSnapshot(List<TableId> tableIds, QueryDeadline deadline) {

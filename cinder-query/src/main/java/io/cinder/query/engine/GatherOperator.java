@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/// Hands the pages of a [DistributedScan] from the event loop to the query's thread.
+/// Hands the pages of a [DistributedScan] from the event loop to the query's thread. It reuses no batch.
 final class GatherOperator implements Operator {
     private final Scheduler scheduler;
     private final List<DataType> types;

@@ -51,6 +51,29 @@ final class GroupTable {
         }
     }
 
+    /// Returns a hash of each row, which is equal for equal keys in any batches.
+    static int[] hashKeys(ColumnBatch keys) {
+        int[] hashes = new int[keys.getRowCount()];
+        for (ColumnVector vector : keys.getVectors()) {
+            for (int row = 0; row < hashes.length; row++) {
+                // The low bits of the result are not those that select a slot of the index.
+                hashes[row] = (int) Long.reverseBytes((hashes[row] + getHashInput(vector, row)) * HASH_MULTIPLIER);
+            }
+        }
+        return hashes;
+    }
+
+    private static long getHashInput(ColumnVector vector, int row) {
+        if (vector.isNull(row)) {
+            return 0;
+        }
+        return switch (vector) {
+            case StringVector strings -> StringInterner.hashEntry(strings.getDictionary(), strings.getCodes()[row]);
+            case LongVector longs -> Vectors.getCanonicalValue(longs, row);
+            case Int128Vector wide -> wide.getLowWords()[row];
+        };
+    }
+
     /// Without key columns there is always one group.
     int getGroupCount() {
         return groupCount;

@@ -1,6 +1,9 @@
 package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /// A running step of a plan. One thread at a time.
@@ -12,4 +15,17 @@ public interface Operator {
     /// Returns the next rows, possibly none, or null from the end on. They are read-only and valid until the next call.
     @Nullable
     ColumnBatch readBatch();
+
+    static Operator concatenateOperators(List<Operator> operators) {
+        Queue<Operator> inputs = new ArrayDeque<>(operators);
+        return () -> {
+            for (; !inputs.isEmpty(); inputs.remove()) {
+                ColumnBatch batch = inputs.element().readBatch();
+                if (batch != null) {
+                    return batch;
+                }
+            }
+            return null;
+        };
+    }
 }

@@ -26,6 +26,10 @@ final class StringInterner {
     private int[] hashes = new int[0];
     private int[] candidates = new int[0];
 
+    static int hashEntry(StringDictionary entries, int code) {
+        return (int) HASHER.hashBytesToLong(entries.getBytes(), entries.getOffsets()[code], entries.getLength(code));
+    }
+
     StringDictionary getDictionary() {
         return dictionary;
     }
@@ -95,9 +99,7 @@ final class StringInterner {
 
     private void lookUpEntries(int entryCount, boolean addsStrings) {
         for (int entry = 0; entry < entryCount; entry++) {
-            int sourceCode = uncachedEntries[entry];
-            hashes[entry] = (int) HASHER.hashBytesToLong(
-                    source.getBytes(), source.getOffsets()[sourceCode], source.getLength(sourceCode));
+            hashes[entry] = hashEntry(source, uncachedEntries[entry]);
         }
         for (int entry = 0; entry < entryCount; entry++) {
             candidates[entry] = index.peekEntry(hashes[entry]);

@@ -7,6 +7,7 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -100,6 +101,8 @@ final class ChunkCache {
         return chunkBytes;
     }
 
+    private record Coverage(VersionSet versions, boolean coversAllRows) {}
+
     private record ChunkKey(int rowGroupIndex, int columnId) {}
 
     /// The chunks of one segment. A hit takes no lock; the cache's lock guards all changes.
@@ -108,9 +111,22 @@ final class ChunkCache {
         private final Map<ChunkKey, ColumnChunk> chunks = new ConcurrentHashMap<>(2);
         private long sizeBytes;
         private boolean isReleased;
+        private volatile @Nullable Coverage lastCoverage;
 
         private CachedSegment(Segment segment) {
             this.segment = segment;
+        }
+
+        /// Unlike [SegmentSelection#coversAllRows], this is exact for a segment whose own versions have gaps.
+        boolean isCoveredBy(VersionSet versions) {
+            Coverage coverage = lastCoverage;
+            if (coverage == null || !coverage.versions().equals(versions)) {
+                coverage = new Coverage(
+                        versions,
+                        segment.readVersions().stream().allMatch(entry -> versions.contains(entry.version())));
+                lastCoverage = coverage;
+            }
+            return coverage.coversAllRows();
         }
 
         ColumnChunk readChunk(int rowGroupIndex, Column column) {

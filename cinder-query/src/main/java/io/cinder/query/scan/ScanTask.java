@@ -29,7 +29,9 @@ final class ScanTask {
         this.context = context;
         this.pageSizeBytes = pageSizeBytes;
         var factory = new OperatorFactory(
-                context, scan -> new TabletScanOperator((PlanNode.TabletScan) scan, unreadTablets, cache, context));
+                context,
+                scan -> new TabletScanOperator((PlanNode.TabletScan) scan, unreadTablets, cache, context),
+                tasks -> tasks.forEach(Runnable::run));
         this.operator = Suppliers.memoize(() -> factory.createOperator(fragment));
     }
 

@@ -143,7 +143,7 @@ final class SegmentReader {
         }
 
         private int selectVisibleRows(int selectedCount) {
-            if (selectedCount == 0 || selection.coversAllRows()) {
+            if (selectedCount == 0 || selection.coversAllRows() || cachedSegment.isCoveredBy(selection.versions())) {
                 return selectedCount;
             }
             readChunk(columns.size() - 1).decodeBlocks(firstBlock, blockCount, versions);

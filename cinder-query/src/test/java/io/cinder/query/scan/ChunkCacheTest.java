@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.DdlStatement;
@@ -11,11 +12,16 @@ import io.cinder.sql.statement.TokenCursor;
 import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentSource;
 import io.cinder.storage.segment.VersionSet;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ChunkCacheTest {
@@ -56,6 +62,23 @@ class ChunkCacheTest {
         assertThat(cache.getSizeBytes()).isPositive();
         cache.evictIdleTablets();
         assertThat(cache.getSizeBytes()).isZero();
+    }
+
+    @Test
+    void findsCoverageOfSegmentWithVersionGap() throws IOException {
+        List<SegmentSelection> inputs = Stream.of(1, 3)
+                .map(version -> new SegmentSelection(
+                        first.segment().bindVersion(version, new TransactionId(version)), VersionSet.ALL))
+                .toList();
+        var bytes = new ByteArrayOutputStream();
+        new SegmentMerger().mergeSegments(SCHEMA, inputs, Channels.newChannel(bytes)::write);
+        var merged = new SegmentSelection(
+                Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray()))), VersionSet.ALL);
+        ChunkCache.CachedSegment segment =
+                cache.openTablet(new TabletId(1), List.of(merged)).getFirst();
+        assertThat(segment.isCoveredBy(VersionSet.ofRange(1, 1).union(VersionSet.ofRange(3, 3))))
+                .isTrue();
+        assertThat(segment.isCoveredBy(VersionSet.ofRange(1, 2))).isFalse();
     }
 
     /// Reads all segments, and returns the chunk of the first.

@@ -1,0 +1,111 @@
+package io.cinder.query.operator;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.schema.DataType;
+import io.cinder.query.plan.Aggregation;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.expression.Evaluator;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.Vectors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// The groups of a hash aggregation, with their accumulated values. One thread at a time.
+final class AggregateState {
+    private final List<Evaluator> keys;
+    private final GroupTable groupTable;
+    private final List<RunningCall> calls;
+
+    AggregateState(PlanNode.Aggregate plan) {
+        keys = Evaluator.compileExpressions(plan.keys());
+        groupTable = new GroupTable(Expression.getTypes(plan.keys()));
+        calls = plan.aggregations().stream().map(RunningCall::new).toList();
+    }
+
+    ColumnBatch evaluateKeys(ColumnBatch batch) {
+        return Evaluator.projectBatch(keys, batch);
+    }
+
+    void addBatch(ColumnBatch batch) {
+        int[] groups = groupTable.addGroups(evaluateKeys(batch));
+        for (RunningCall call : calls) {
+            call.addRows(batch, groups, groupTable.getGroupCount());
+        }
+    }
+
+    long getSizeBytes() {
+        long sizeBytes = groupTable.getSizeBytes();
+        for (RunningCall call : calls) {
+            sizeBytes += call.getSizeBytes();
+        }
+        return sizeBytes;
+    }
+
+    Operator openResult() {
+        int groupCount = groupTable.getGroupCount();
+        List<ColumnVector> columns = new ArrayList<>(groupTable.decodeKeys());
+        calls.forEach(call -> columns.add(call.getResult(groupCount)));
+        return new SliceOperator(new ColumnBatch(columns, groupCount), Vectors.createRange(0, groupCount));
+    }
+
+    /// Evaluates the arguments of one aggregation and, for DISTINCT, drops those that a group already has.
+    private static final class RunningCall {
+        private final List<Evaluator> arguments;
+        private final Accumulator accumulator;
+        private final @Nullable GroupTable distinctValues;
+
+        RunningCall(Aggregation aggregation) {
+            arguments = Evaluator.compileExpressions(aggregation.arguments());
+            accumulator = new Accumulator(aggregation);
+            distinctValues = aggregation.distinct()
+                    ? new GroupTable(Lists.asList(
+                            DataType.BIGINT,
+                            Expression.getTypes(aggregation.arguments()).toArray(DataType[]::new)))
+                    : null;
+        }
+
+        void addRows(ColumnBatch batch, int[] groups, int groupCount) {
+            accumulator.setGroupCount(groupCount);
+            ColumnBatch values = Evaluator.projectBatch(arguments, batch);
+            if (distinctValues == null) {
+                accumulator.addRows(values, groups);
+            } else {
+                int[] rows = selectNewValues(distinctValues, values, groups);
+                accumulator.addRows(
+                        Vectors.gatherRows(values, rows),
+                        Arrays.stream(rows).map(row -> groups[row]).toArray());
+            }
+        }
+
+        ColumnVector getResult(int groupCount) {
+            accumulator.setGroupCount(groupCount);
+            return accumulator.getResult();
+        }
+
+        long getSizeBytes() {
+            return accumulator.getSizeBytes() + (distinctValues == null ? 0 : distinctValues.getSizeBytes());
+        }
+
+        private static int[] selectNewValues(GroupTable knownValues, ColumnBatch values, int[] groups) {
+            var groupColumn = new LongVector(DataType.BIGINT, values.getRowCount());
+            Arrays.setAll(groupColumn.getValues(), row -> groups[row]);
+            int nextEntry = knownValues.getGroupCount();
+            int[] entries = knownValues.addGroups(new ColumnBatch(
+                    Lists.asList(groupColumn, values.getVectors().toArray(ColumnVector[]::new)), values.getRowCount()));
+            IntStream.Builder rows = IntStream.builder();
+            for (int row = 0; row < values.getRowCount(); row++) {
+                if (entries[row] == nextEntry) {
+                    nextEntry++;
+                    rows.add(row);
+                }
+            }
+            return rows.build().toArray();
+        }
+    }
+}
