@@ -121,9 +121,9 @@ public final class NodeServer {
                 loader.config().pipeline());
         process.createOnEventLoop(
                 () -> new FileTaskRunner(node, fileTaskConfig, fileSources, storage.getPieceMerger()));
-        process.createOnEventLoop(
-                () -> new RoutineLoadService(loader, this::connectToKafka, RoutineLoadConfig.DEFAULT, process.registry)
-                        .start());
+        var routineLoadConfig = RoutineLoadConfig.forHeap(Runtime.getRuntime().maxMemory());
+        process.createOnEventLoop(() ->
+                new RoutineLoadService(loader, this::connectToKafka, routineLoadConfig, process.registry).start());
         StatementService statements = createStatementService();
         registerRoutes(process.router, statements);
         // The client ports open last: every client retries a refused connection, but some drop a batch on HTTP 503.

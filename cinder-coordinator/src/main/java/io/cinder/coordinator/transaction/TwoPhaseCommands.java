@@ -36,9 +36,6 @@ public final class TwoPhaseCommands {
     /// Each write adds a segment per tablet, and they all reach compaction at once. The largest push adds more.
     private static final int MAX_WRITE_COUNT = 1000;
 
-    /// No payload has it, because algorithm versions start at 1.
-    private static final Fingerprint NO_PAYLOAD = new Fingerprint(0, 0, 0);
-
     private final TransactionCommands commands;
     private final OpenTransactions transactions;
     private final TransactionStatusReader statuses;
@@ -85,7 +82,7 @@ public final class TwoPhaseCommands {
                 table.id(),
                 begin.label(),
                 table.getSchema().version(),
-                NO_PAYLOAD,
+                Fingerprint.NONE,
                 LoadCounters.ZERO,
                 List.of(),
                 List.of());

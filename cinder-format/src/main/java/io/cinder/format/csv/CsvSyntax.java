@@ -1,6 +1,9 @@
 package io.cinder.format.csv;
 
+import com.google.common.primitives.Bytes;
 import io.cinder.format.scan.ByteSearch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The characters that structure delimited text.
 ///
@@ -46,5 +49,27 @@ public record CsvSyntax(
     /// Returns whether an escape character makes `value` literal. Before other bytes it is text, as in `\N`.
     boolean isEscapable(byte value) {
         return value == escape || value == quote || value == separator[0] || value == lineDelimiter[0];
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof CsvSyntax syntax && listValues().equals(syntax.listValues());
+    }
+
+    @Override
+    public int hashCode() {
+        return listValues().hashCode();
+    }
+
+    /// A record would compare its arrays by identity.
+    private List<Object> listValues() {
+        return List.of(
+                Bytes.asList(separator),
+                Bytes.asList(lineDelimiter),
+                quoting,
+                quote,
+                escape,
+                trimSpace,
+                trimDoubleQuotes);
     }
 }

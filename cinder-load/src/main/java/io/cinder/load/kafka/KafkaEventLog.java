@@ -101,14 +101,14 @@ public final class KafkaEventLog implements EventLog {
             try {
                 T value = call.call();
                 eventLoop.execute(() -> result.complete(value));
-            } catch (Exception failure) {
+            } catch (Exception | LinkageError failure) {
                 eventLoop.execute(() -> result.completeExceptionally(translateFailure(failure)));
             }
         });
         return result;
     }
 
-    private CinderException translateFailure(Exception failure) {
+    private CinderException translateFailure(Throwable failure) {
         List<Throwable> causes = Throwables.getCausalChain(failure);
         if (causes.stream().noneMatch(KafkaException.class::isInstance)) {
             return CinderException.from(failure);

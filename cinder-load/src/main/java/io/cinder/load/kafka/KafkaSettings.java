@@ -57,6 +57,20 @@ public final class KafkaSettings {
                 properties, (name, value) -> SECRET_NAMES.stream().anyMatch(name::endsWith) ? "******" : value);
     }
 
+    /// Throws if `changes` could send a stored password to another broker, or expose it on the network. The user who
+    /// alters a job need not be the one who knows its password.
+    public static void checkPasswordRestated(Map<String, String> stored, Map<String, String> changes) {
+        String name = PREFIX + PASSWORD;
+        if (stored.containsKey(name)
+                && !changes.containsKey(name)
+                && !stored.entrySet().containsAll(changes.entrySet())) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "A statement that changes the connection properties %s must also state %s"
+                            .formatted(changes.keySet(), name));
+        }
+    }
+
     static Map<String, Object> createClientSettings(Map<String, String> properties) {
         Map<String, Object> settings = new HashMap<>();
         for (String name : PASSED_NAMES) {

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,14 +98,17 @@ public final class LoadPipeline {
     /// Parses the input as rows of `table`. If the options do not fit the table, it throws or fails the result.
     public void startParsing(TableDefinition table, Instant currentTime, RowTally tally, SegmentSink sink) {
         var segments = new SegmentBuffer(context, table.schema(), account, sink, this::advance, this::cancel);
-        Supplier<Target> binding =
-                () -> new Target(new RowEncoder(options, table, Map.of(), currentTime), tally, segments);
+
         if (options.hasExpressions()) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(
-                    context.submitTask(_ -> binding.get()), context.scheduler(), this::setTarget, this::cancel);
+                    context.submitTask(_ ->
+                            new Target(context.encoders().getEncoder(options, table, currentTime), tally, segments)),
+                    context.scheduler(),
+                    this::setTarget,
+                    this::cancel);
         } else {
-            setTarget(binding.get());
+            setTarget(new Target(new RowEncoder(options, table, Map.of(), currentTime), tally, segments));
         }
     }
 

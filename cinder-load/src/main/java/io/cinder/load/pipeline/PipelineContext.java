@@ -21,6 +21,7 @@ record PipelineContext(
         PipelineConfig config,
         MemoryBudget memoryBudget,
         StreamBudget streamBudget,
+        EncoderCache encoders,
         Deque<TaskWorkspace> idleWorkspaces) {
     SpoolFile createSpoolFile() throws IOException {
         return new SpoolFile(disk, "spool-" + spoolFileCount.incrementAndGet());

@@ -36,6 +36,10 @@ public final class RowEncoder {
         return mapping.getInputPlan();
     }
 
+    boolean readsCurrentTime() {
+        return mapping.readsCurrentTime();
+    }
+
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
         ColumnBatch batch = workspace.getBatch(getPlan());
         RowTransformer transformer = mapping.createTransformer();

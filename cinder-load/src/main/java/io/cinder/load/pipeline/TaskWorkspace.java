@@ -30,8 +30,8 @@ public final class TaskWorkspace {
     /// this is encoded in several batches.
     private static final int MIN_BYTES_PER_VALUE = 6;
 
-    final ChunkParser parser = new ChunkParser();
-    final BatchEncoder encoder = new BatchEncoder();
+    public final ChunkParser parser = new ChunkParser();
+    public final BatchEncoder encoder = new BatchEncoder();
 
     private final int chunkBytes;
     private final Supplier<SegmentMerger> merger = Suppliers.memoize(SegmentMerger::new);
@@ -80,7 +80,7 @@ public final class TaskWorkspace {
         return buffer;
     }
 
-    ColumnBatch getBatch(InputPlan plan) {
+    public ColumnBatch getBatch(InputPlan plan) {
         if (!plan.getColumns().equals(batchColumns)) {
             batchColumns = plan.getColumns();
             batch = plan.createBatch();
@@ -88,7 +88,7 @@ public final class TaskWorkspace {
         return batch;
     }
 
-    int getMaxRowCount(int columnCount) {
+    public int getMaxRowCount(int columnCount) {
         return Math.ceilDiv(chunkBytes, MIN_BYTES_PER_VALUE * columnCount);
     }
 }

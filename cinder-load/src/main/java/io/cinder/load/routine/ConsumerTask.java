@@ -3,6 +3,7 @@ package io.cinder.load.routine;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.transaction.BeginOutcome;
 import io.cinder.load.transaction.CommitOutcome;
@@ -14,9 +15,12 @@ import io.cinder.protocol.routine.CommitRoutineBatch;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.LoadSource;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,8 +39,8 @@ import org.slf4j.LoggerFactory;
 /// stored.
 final class ConsumerTask {
     private static final Logger LOG = LoggerFactory.getLogger(ConsumerTask.class);
-    /// A batch stores no label, so nothing reads its fingerprint.
-    private static final Fingerprint NO_FINGERPRINT = new Fingerprint(0, 0, 0);
+    /// Covers the client's fetch buffer, the copy that is parsed, and the segments.
+    private static final long RESERVED_BYTES_PER_BATCH_BYTE = 3;
 
     /// @param mapping only a worker may call it
     private record Binding(TaskContext.Target target, Supplier<RowMapping> mapping) {}
@@ -46,6 +50,10 @@ final class ConsumerTask {
     private final List<Integer> partitions;
     private final IntSupplier batchBytes;
     private final EventLog log;
+
+    /// The memory of the batches that are not committed yet, oldest first.
+    private final Deque<Cancellable> reservations = new ArrayDeque<>();
+
     private TopicOffsets committedOffsets;
     private String lastError;
     private boolean stopped;
@@ -73,6 +81,7 @@ final class ConsumerTask {
         if (!stopped) {
             stopped = true;
             log.close();
+            reservations.reversed().forEach(Cancellable::cancel);
         }
     }
 
@@ -97,7 +106,12 @@ final class ConsumerTask {
 
     /// The result is empty if the log had nothing new.
     private CompletableFuture<Optional<EventEncoder.Result>> readBatch(Binding binding, TopicOffsets start) {
-        return log.fetchBatch(start, batchBytes.getAsInt())
+        int maxBytes = batchBytes.getAsInt();
+        var granted = new CompletableFuture<Empty>();
+        reservations.add(context.loader()
+                .pipelines()
+                .reserveMemory(RESERVED_BYTES_PER_BATCH_BYTE * maxBytes, () -> granted.complete(Empty.INSTANCE)));
+        return granted.thenCompose(_ -> log.fetchBatch(start, maxBytes))
                 .thenCompose(batch -> batch.hasProgress()
                         ? context.encodeEvents(
                                         batch,
@@ -115,6 +129,7 @@ final class ConsumerTask {
                     batch.isPresent() ? loadBatch(binding.target(), batch.get()) : CompletableFuture.allOf();
             continueWith(commit, _ -> {
                 lastError = "";
+                reservations.remove().cancel();
                 commitWhenEncoded(binding, nextReading);
             });
         });
@@ -158,7 +173,7 @@ final class ConsumerTask {
         return transaction
                 .prepare(batch.segments())
                 .thenCompose(_ -> transaction.commit(
-                        NO_FINGERPRINT,
+                        Fingerprint.NONE,
                         batch.counters(),
                         commit -> new CommitRoutineBatch(
                                 commit, job.epoch(), batch.start(), batch.end(), batch.skippedRecords())));

@@ -1,5 +1,7 @@
 package io.cinder.load.routine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.cinder.core.batch.ColumnBatch;
@@ -7,6 +9,7 @@ import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
+import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// Consecutive records of some partitions, with their values in one buffer for the parser. One thread at a time
 /// uses it.
@@ -38,23 +40,27 @@ public final class EventBatch {
         this.start = start;
     }
 
-    /// Appends a record, and consumes `value`, which is null for a tombstone.
-    public void addEvent(Event event, @Nullable ByteBuffer value) {
+    /// Appends a record, and consumes `value`.
+    public void addEvent(Event event, ByteBuffer value) {
         int valueStart = valueOffsets[events.size()];
-        int length = value == null ? 0 : value.remaining();
+        int length = value.remaining();
         values = Bytes.ensureCapacity(values, valueStart + length + InputChunk.PADDING_BYTES, valueStart);
-        if (value != null) {
-            value.get(values, valueStart, length);
-        }
+        value.get(values, valueStart, length);
         events.add(event);
         valueOffsets = Ints.ensureCapacity(valueOffsets, events.size() + 1, events.size());
         valueOffsets[events.size()] = valueStart + length;
     }
 
-    /// States that the batch has every record of `partition` before `position`. Compaction and transaction
+    /// States that the batch has every record of `partition` before `nextOffset`. Compaction and transaction
     /// markers leave offsets without records, so this can be beyond the last record.
-    public void advancePartition(int partition, TopicOffsets.Position position) {
-        endPositions.put(partition, position);
+    public void advancePartition(int partition, long nextOffset, int leaderEpoch) {
+        boolean hasLastEvent = !events.isEmpty() && events.getLast().partition() == partition;
+        RecordChecksum lastRecord = hasLastEvent
+                ? computeChecksum(events.size() - 1)
+                : requireNonNull(endPositions.getOrDefault(
+                                partition, start.positions().get(partition)))
+                        .lastRecord();
+        endPositions.put(partition, new TopicOffsets.Position(nextOffset, leaderEpoch, lastRecord));
     }
 
     public int getMemoryBytes() {
@@ -97,7 +103,20 @@ public final class EventBatch {
     void truncateEvents(int eventCount) {
         events.subList(eventCount, events.size()).clear();
         endPositions.clear();
-        events.forEach(event -> advancePartition(
-                event.partition(), new TopicOffsets.Position(event.offset() + 1, event.leaderEpoch())));
+        for (int index = 0; index < eventCount; index++) {
+            Event event = events.get(index);
+            endPositions.put(
+                    event.partition(),
+                    new TopicOffsets.Position(event.offset() + 1, event.leaderEpoch(), computeChecksum(index)));
+        }
+    }
+
+    private RecordChecksum computeChecksum(int eventIndex) {
+        Event event = events.get(eventIndex);
+        int valueStart = valueOffsets[eventIndex];
+        return RecordChecksum.of(
+                event.offset(),
+                event.timestampMillis(),
+                ByteBuffer.wrap(values, valueStart, valueOffsets[eventIndex + 1] - valueStart));
     }
 }

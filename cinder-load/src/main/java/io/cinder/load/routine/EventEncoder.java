@@ -3,13 +3,12 @@ package io.cinder.load.routine;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
-import io.cinder.format.ChunkParser;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
-import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
 import io.cinder.format.RejectedRow;
 import io.cinder.format.convert.RejectionLog;
+import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.load.transform.RowTransformer;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -17,7 +16,6 @@ import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.LoadCounters;
-import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.EncodedSegment;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -25,14 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Turns batches of records into segments. It holds only scratch memory; one worker at a time uses it.
+/// Turns one batch of records into segments, on a worker.
 public final class EventEncoder {
     private static final Column PARTITION = new Column(0, "__kafka_partition", DataType.INT, false);
     private static final Column OFFSET = new Column(1, "__kafka_offset", DataType.BIGINT, false);
     private static final Column TIMESTAMP = new Column(2, "__kafka_timestamp", DataType.DATETIME, true);
-    /// Short records of a wide table expand a hundredfold, so they are parsed in slices of about this many
-    /// values.
-    private static final int SLICE_VALUE_COUNT = 1 << 20;
+
     private static final long MAX_TIMESTAMP_MILLIS =
             Instant.parse("9999-12-30T00:00:00Z").toEpochMilli();
 
@@ -47,11 +43,12 @@ public final class EventEncoder {
             List<SkippedRecord> skippedRecords,
             @Nullable SkippedRecord blockingRecord) {}
 
-    private final ChunkParser parser = new ChunkParser();
-    private final BatchEncoder encoder = new BatchEncoder();
+    private final TaskWorkspace workspace;
     private int sliceStart;
-    private List<Column> parsedColumns = List.of();
-    private ColumnBatch parsedRows = ColumnBatch.create(List.of(), 0);
+
+    EventEncoder(TaskWorkspace workspace) {
+        this.workspace = workspace;
+    }
 
     /// Binds a job's options to its table, or throws if they do not fit it. It may compile expressions.
     public static RowMapping createMapping(RoutineLoadSpec spec, TableDefinition table, Instant currentTime) {
@@ -91,28 +88,20 @@ public final class EventEncoder {
         }
     }
 
-    private ColumnBatch reserveRows(InputPlan plan) {
-        if (!plan.getColumns().equals(parsedColumns)) {
-            parsedColumns = plan.getColumns();
-            parsedRows = plan.createBatch();
-        }
-        return parsedRows;
-    }
-
     /// Adds the valid rows to `segments`, and returns what the parser rejected.
     private ParseResult encodeSlices(
             EventBatch batch, RowMapping mapping, RowTransformer transformer, List<EncodedSegment> segments) {
         int eventCount = batch.getEvents().size();
         int sliceEventCount =
-                Math.ceilDiv(SLICE_VALUE_COUNT, mapping.getSchema().columns().size());
+                workspace.getMaxRowCount(mapping.getSchema().columns().size());
         List<RejectedRow> rejectedRows = new ArrayList<>();
         long rejectedRowCount = 0;
         for (sliceStart = 0; sliceStart < eventCount; sliceStart += sliceEventCount) {
-            ColumnBatch rows = reserveRows(mapping.getInputPlan());
+            ColumnBatch rows = workspace.getBatch(mapping.getInputPlan());
             ParseResult slice = batch.parseValues(
                     sliceStart,
                     Math.min(sliceStart + sliceEventCount, eventCount),
-                    parser,
+                    workspace.parser,
                     mapping.getInputPlan(),
                     rows);
             rejectedRowCount += slice.rejectedRowCount();
@@ -121,14 +110,14 @@ public final class EventEncoder {
                     .forEach(row -> rejectedRows.add(row.addLineOffset(sliceStart)));
             ColumnBatch tableRows = transformer.transformBatch(rows, this::getRowLine);
             if (tableRows.getRowCount() > 0) {
-                segments.addAll(encoder.encodeBatch(mapping.getSchema(), tableRows));
+                segments.addAll(workspace.encoder.encodeBatch(mapping.getSchema(), tableRows));
             }
         }
         return new ParseResult(eventCount, rejectedRowCount, rejectedRows, null);
     }
 
     private long getRowLine(int row) {
-        return sliceStart + parser.getRowLine(row);
+        return sliceStart + workspace.parser.getRowLine(row);
     }
 
     private static @Nullable Object readOrigin(EventBatch.Event event, Column column, RowMapping mapping) {

@@ -15,15 +15,17 @@ public record RoutineLoadConfig(
         int maxBatchBytes,
         int totalBatchBytes,
         Duration transactionTimeout) {
-    public static final RoutineLoadConfig DEFAULT = new RoutineLoadConfig(
-            // A quarter of the silence after which the leader moves a node's partitions.
-            Duration.ofMillis(500),
-            // Fresher than any metrics scrape, at three small broker requests per job.
-            Duration.ofSeconds(1),
-            // The largest chunk of a push, so that a batch delays a push no more than another push does.
-            4 << 20,
-            // Eight tasks at full size.
-            32 << 20,
-            // Outlasts an election and the pacing of loads under compaction debt.
-            Duration.ofMinutes(1));
+    public static RoutineLoadConfig forHeap(long heapBytes) {
+        return new RoutineLoadConfig(
+                // A quarter of the silence after which the leader moves a node's partitions.
+                Duration.ofMillis(500),
+                // Fresher than any metrics scrape, at three small broker requests per job.
+                Duration.ofSeconds(1),
+                // The largest chunk of a push, so that a batch delays a push no more than another push does.
+                4 << 20,
+                // Eight tasks at full size, if their reservations then take under half of the memory budget.
+                (int) Math.min(32 << 20, heapBytes / 64),
+                // Outlasts an election and the pacing of loads under compaction debt.
+                Duration.ofMinutes(1));
+    }
 }

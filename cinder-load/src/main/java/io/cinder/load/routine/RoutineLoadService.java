@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
 /// Keeps a node's routine load tasks equal to what the coordinator leader assigns. It belongs to the event loop.
 public final class RoutineLoadService {
@@ -20,8 +19,7 @@ public final class RoutineLoadService {
 
     public RoutineLoadService(
             Loader loader, EventLog.Connector connector, RoutineLoadConfig config, PrometheusRegistry registry) {
-        context = new TaskContext(
-                loader, connector, config, new RoutineLoadMetrics(registry), new ConcurrentLinkedDeque<>());
+        context = new TaskContext(loader, connector, config, new RoutineLoadMetrics(registry));
     }
 
     /// Polls for assignments until the process ends.

@@ -15,9 +15,7 @@ import io.cinder.protocol.routine.ReportJobError;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.time.Duration;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,14 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// What the routine load tasks of one node share.
-///
-/// @param idleEncoders thread-safe; it never holds more encoders than workers have used at once
-record TaskContext(
-        Loader loader,
-        EventLog.Connector connector,
-        RoutineLoadConfig config,
-        RoutineLoadMetrics metrics,
-        Deque<EventEncoder> idleEncoders) {
+record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfig config, RoutineLoadMetrics metrics) {
     private static final Logger LOG = LoggerFactory.getLogger(TaskContext.class);
     /// Outlasts an election. Every caller tries again later.
     private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(5);
@@ -73,12 +64,9 @@ record TaskContext(
 
     CompletableFuture<EventEncoder.Result> encodeEvents(
             EventBatch batch, Supplier<RowMapping> mapping, boolean allowsSkipping) {
-        return submitWork(() -> {
-            EventEncoder encoder = Objects.requireNonNullElseGet(idleEncoders.pollFirst(), EventEncoder::new);
-            EventEncoder.Result result = encoder.encodeEvents(batch, mapping.get(), allowsSkipping);
-            idleEncoders.addFirst(encoder);
-            return result;
-        });
+        return loader.pipelines()
+                .submitTask(
+                        workspace -> new EventEncoder(workspace).encodeEvents(batch, mapping.get(), allowsSkipping));
     }
 
     /// Asks the coordinator to pause `job`. If the request is lost, the error recurs and is reported again.

@@ -3,7 +3,6 @@ package io.cinder.load.routine;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.routine.AddTopicPartitions;
-import io.cinder.protocol.routine.JobEpoch;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
@@ -33,10 +32,6 @@ final class TopicMonitor {
         job = assignment.job();
         offsets = assignment.offsets();
         log = context.connector().connect(job.spec());
-    }
-
-    JobEpoch getEpoch() {
-        return job.epoch();
     }
 
     void setOffsets(TopicOffsets storedOffsets) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /// Positions in some partitions of one topic.
 ///
@@ -13,11 +14,13 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
     /// @param offset the next offset to read
     /// @param leaderEpoch of the record before `offset`, with which a broker detects truncation; or
     ///     [#NO_LEADER_EPOCH]
-    public record Position(long offset, int leaderEpoch) {
+    /// @param lastRecord the last record before `offset` that was consumed, if there is one
+    public record Position(
+            long offset, int leaderEpoch, @Nullable RecordChecksum lastRecord) {
         public static final int NO_LEADER_EPOCH = -1;
 
         public static Position of(long offset) {
-            return new Position(offset, NO_LEADER_EPOCH);
+            return new Position(offset, NO_LEADER_EPOCH, null);
         }
     }
 

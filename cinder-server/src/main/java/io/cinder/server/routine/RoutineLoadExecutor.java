@@ -3,6 +3,7 @@ package io.cinder.server.routine;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.value.ValueCaster;
+import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.load.routine.EventEncoder;
 import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.metadata.Catalog;
@@ -122,6 +123,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
             sourceChanges.remove(JobProperties.PARTITIONS);
         }
         RoutineLoadSpec previous = current.getJob().spec();
+        KafkaSettings.checkPasswordRestated(previous.sourceProperties(), sourceChanges);
         RoutineLoadSpec spec = JobProperties.parseSpec(
                 mergeProperties(previous.properties(), statement.settings().properties()),
                 mergeProperties(previous.sourceProperties(), sourceChanges));

@@ -21,7 +21,7 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
     private static final int MAX_LISTED_CHARACTERS = 100;
 
     private static final Pattern CREDENTIAL_KEYWORD =
-            Pattern.compile("(?i)identified|password|secret|jaas|token|_key\\b");
+            Pattern.compile("(?i)identified|password|secret|jaas|token|[._]key\\b");
 
     private final SessionRegistry sessions;
     private final QueryExecutor queryExecutor;

@@ -122,7 +122,7 @@ final class SimulatedTopic {
                             isInvalid(offset) ? "invalid" : new Payload(partition, 0).formatCsv(offset, offset + 1);
                     batch.addEvent(new EventBatch.Event(partition, offset, 0, 0), UTF_8.encode(value));
                 }
-                batch.advancePartition(partition, new TopicOffsets.Position(offset + 1L, 0));
+                batch.advancePartition(partition, offset + 1L, 0);
             }
         }
 

@@ -20,16 +20,22 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
 
-/// A real KRaft broker in this JVM, on loopback, with a plain and a SASL listener.
+/// A real KRaft broker in this JVM, on loopback, with a plain listener and a secure one, by default with SASL.
 final class KafkaBroker implements Closeable {
     static final String SASL_USER = "loader";
     static final String SASL_PASSWORD = "pass\"word;1";
 
     private final Path directory = Files.createTempDirectory("cinder-kafka-");
     private final PortRange ports = PortRange.reserveAddresses(3);
+    private final Map<String, String> extraSettings;
     private KafkaRaftServer server;
 
     KafkaBroker() throws Exception {
+        this(Map.of());
+    }
+
+    KafkaBroker(Map<String, String> extraSettings) throws Exception {
+        this.extraSettings = extraSettings;
         new Formatter()
                 .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8))
                 .setNodeId(1)
@@ -45,7 +51,7 @@ final class KafkaBroker implements Closeable {
         return formatAddress(0);
     }
 
-    String getSaslAddress() {
+    String getSecureAddress() {
         return formatAddress(1);
     }
 
@@ -59,16 +65,15 @@ final class KafkaBroker implements Closeable {
         settings.put("node.id", "1");
         settings.put(
                 "listeners",
-                "PLAINTEXT://%s,SASL_PLAINTEXT://%s,CONTROLLER://%s"
-                        .formatted(getAddress(), getSaslAddress(), formatAddress(2)));
+                "PLAINTEXT://%s,SECURE://%s,CONTROLLER://%s"
+                        .formatted(getAddress(), getSecureAddress(), formatAddress(2)));
         settings.put(
-                "listener.security.protocol.map",
-                "PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
+                "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,SECURE:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
         settings.put("controller.listener.names", "CONTROLLER");
         settings.put("controller.quorum.voters", "1@" + formatAddress(2));
         settings.put("sasl.enabled.mechanisms", "PLAIN");
         settings.put(
-                "listener.name.sasl_plaintext.plain.sasl.jaas.config",
+                "listener.name.secure.plain.sasl.jaas.config",
                 "org.apache.kafka.common.security.plain.PlainLoginModule required user_%s='%s';"
                         .formatted(SASL_USER, SASL_PASSWORD));
         settings.put("log.dirs", directory.toString());
@@ -82,6 +87,7 @@ final class KafkaBroker implements Closeable {
                 "transaction.state.log.num.partitions")) {
             settings.put(name, "1");
         }
+        settings.putAll(extraSettings);
         server = new KafkaRaftServer(new KafkaConfig(settings), Time.SYSTEM);
         server.startup();
     }

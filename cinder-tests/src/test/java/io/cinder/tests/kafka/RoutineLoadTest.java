@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;
+import io.cinder.tests.harness.LoopbackCertificate;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -254,20 +257,26 @@ class RoutineLoadTest {
     @Test
     void resumesAfterABrokerRestartUnlessTheLogWasTruncated() throws Exception {
         try (var intact = createTopic(1);
-                var truncated = createTopic(1)) {
+                var truncated = createTopic(1);
+                var lacksLastRecord = createTopic(1)) {
             for (TopicFixture topic : List.of(intact, truncated)) {
                 topic.sendValues(0, List.of(1, 2));
                 topic.createJob(ONLY_ID, FROM_BEGINNING);
             }
             assertThat(truncated.readIdsWhenCaughtUp()).hasSize(2);
+            lacksLastRecord.sendValues(0, List.of(1));
+            lacksLastRecord.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(lacksLastRecord.readIdsWhenCaughtUp()).hasSize(1);
 
             broker.stop();
             Files.write(broker.getFirstSegmentFile(truncated.name, 0), new byte[0]);
+            Files.write(broker.getFirstSegmentFile(lacksLastRecord.name, 0), new byte[0]);
             broker.start();
 
             intact.sendValues(0, List.of(3));
             assertThat(intact.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
             assertThat(truncated.waitUntilPaused()).contains("partition 0 was truncated to offset 0");
+            assertThat(lacksLastRecord.waitUntilPaused()).contains("partition 0 was truncated to offset 0");
         }
     }
 
@@ -277,7 +286,7 @@ class RoutineLoadTest {
             topic.sendValues(0, List.of(1));
             String create =
                     "CREATE ROUTINE LOAD job ON events COLUMNS (id) FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%s', %s, 'property.security.protocol' = 'SASL_PLAINTEXT', 'property.sasl.mechanism' = 'PLAIN', 'property.sasl.username' = '%s', "
-                            .formatted(broker.getSaslAddress(), topic.name, FROM_BEGINNING, KafkaBroker.SASL_USER);
+                            .formatted(broker.getSecureAddress(), topic.name, FROM_BEGINNING, KafkaBroker.SASL_USER);
             assertThatThrownBy(() -> topic.executeStatement(create + "'property.sasl.jaas.config' = 'x')"))
                     .hasMessageContaining("does not support 'property.sasl.jaas.config'");
             assertThatThrownBy(() -> topic.executeStatement(create + "'property.sasl.password' = 'wrong')"))
@@ -288,7 +297,106 @@ class RoutineLoadTest {
             assertThat(topic.showJob().toString())
                     .contains("\"property.sasl.password\":\"******\"")
                     .doesNotContain("word;1");
+
+            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
+            assertThatThrownBy(() ->
+                            topic.executeStatement("ALTER ROUTINE LOAD FOR job FROM KAFKA ('kafka_broker_list' = '%s')"
+                                    .formatted(broker.getAddress())))
+                    .hasMessageContaining("must also state property.sasl.password");
         }
+    }
+
+    @Test
+    void connectsWithMutualTlsAndHidesTheKey(@TempDir Path directory) throws Exception {
+        var files = LoopbackCertificate.create(directory);
+        String certificate = Files.readString(files.certificateFile());
+        String key = Files.readString(files.keyFile());
+        try (var tlsBroker = new KafkaBroker(Map.of(
+                        "listener.security.protocol.map",
+                        "PLAINTEXT:PLAINTEXT,SECURE:SSL,CONTROLLER:PLAINTEXT",
+                        "ssl.client.auth",
+                        "required",
+                        "ssl.keystore.type",
+                        "PEM",
+                        "ssl.keystore.key",
+                        key,
+                        "ssl.keystore.certificate.chain",
+                        certificate,
+                        "ssl.truststore.type",
+                        "PEM",
+                        "ssl.truststore.certificates",
+                        certificate));
+                var topic = new TopicFixture(cluster, tlsBroker, 1, Map.of())) {
+            topic.sendValues(0, List.of(1));
+            String create =
+                    "CREATE ROUTINE LOAD job ON events COLUMNS (id) FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%s', %s, 'property.security.protocol' = 'SSL', 'property.ssl.keystore.key' = '%s', 'property.ssl.keystore.certificate.chain' = '%s'"
+                            .formatted(tlsBroker.getSecureAddress(), topic.name, FROM_BEGINNING, key, certificate);
+
+            assertThatThrownBy(() -> topic.executeStatement(create + ")")).hasMessageContaining("certification path");
+            topic.executeStatement(create + ", 'property.ssl.truststore.certificates' = '" + certificate + "')");
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1);
+            assertThat(topic.showJob().toString()).doesNotContain("PRIVATE KEY");
+        }
+    }
+
+    @Test
+    void pausesWhenTheLogIsRewrittenWithinOneLeaderEpoch() throws Exception {
+        try (var topic = createTopic(1);
+                var other = createTopic(1)) {
+            topic.sendValues(0, List.of(1, 2));
+            other.sendValues(0, List.of(3, 4, 5));
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
+
+            broker.stop();
+            Files.write(
+                    broker.getFirstSegmentFile(topic.name, 0),
+                    Files.readAllBytes(broker.getFirstSegmentFile(other.name, 0)));
+            broker.start();
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+
+            assertThat(topic.waitUntilPaused()).contains("partition 0", "offset 1 no longer has the record");
+            assertThat(topic.queryRows("SELECT COUNT(*) FROM events")).containsExactly("2");
+        }
+    }
+
+    @Test
+    void resumesAfterRetentionDeletedOnlyLoadedRecords() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(0, List.of(1, 2));
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
+
+            topic.sendValues(0, List.of(3));
+            topic.admin
+                    .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(2)))
+                    .all()
+                    .get();
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
+        }
+    }
+
+    @Test
+    void usesTheLoadMemoryBudgetOnlyWhileRunning() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            Waits.waitUntil("a task has reserved memory", TestCluster.TIMEOUT, () -> !isLoadMemoryFree());
+
+            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
+            Waits.waitUntil("the task has released its memory", TestCluster.TIMEOUT, RoutineLoadTest::isLoadMemoryFree);
+        }
+    }
+
+    private static boolean isLoadMemoryFree() {
+        return IntStream.range(0, cluster.getNodes().size())
+                .allMatch(index -> cluster.sendRequest(index, RawRequest.ofGet("/metrics"))
+                        .body()
+                        .contains("cinder_load_memory_bytes 0.0"));
     }
 
     private static TopicFixture createTopic(int partitionCount) throws Exception {

@@ -170,6 +170,11 @@ class MysqlClientsTest {
             assertThat(readRows(statement.executeQuery("SHOW FULL PROCESSLIST"), "db", "Info"))
                     .contains(database + "|SHOW FULL PROCESSLIST")
                     .noneMatch(row -> row.contains(ENDLESS_QUERY));
+            assertThat(readRows(
+                            statement.executeQuery(
+                                    "SHOW FULL PROCESSLIST /* 'property.ssl.keystore.key' = 'private' */"),
+                            "Info"))
+                    .contains("SHOW FULL PROCESSLIST /* 'property.ssl.keystore.key...");
         }
     }
 

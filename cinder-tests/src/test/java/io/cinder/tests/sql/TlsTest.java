@@ -8,6 +8,7 @@ import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.cluster.TemporaryCluster;
 import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.LoopbackCertificate;
 import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
@@ -26,8 +27,10 @@ class TlsTest {
     @Test
     void servesLoadsAndQueriesOnlyOverTls() throws IOException, SQLException {
         NativeTool curl = NativeTool.requireTool("curl");
-        String certificateFile = directory.resolve("certificate.pem").toString();
-        try (TemporaryCluster temporary = TemporaryCluster.create(createOptions(certificateFile))) {
+        var certificate = LoopbackCertificate.create(directory);
+        String certificateFile = certificate.certificateFile().toString();
+        try (TemporaryCluster temporary = TemporaryCluster.create(
+                createOptions(certificateFile, certificate.keyFile().toString()))) {
             temporary.getCluster().launchAll();
             LocalProcess node = temporary.getCluster().getNodes().getFirst();
             Waits.waitUntil(
@@ -65,22 +68,7 @@ class TlsTest {
         }
     }
 
-    private ClusterOptions createOptions(String certificateFile) throws IOException {
-        String keyFile = directory.resolve("key.pem").toString();
-        CommandOutput output = NativeTool.requireTool("openssl")
-                .run(
-                        "req",
-                        "-x509",
-                        "-nodes",
-                        "-subj",
-                        "/CN=cinder",
-                        "-addext",
-                        "subjectAltName=IP:127.0.0.1",
-                        "-keyout",
-                        keyFile,
-                        "-out",
-                        certificateFile);
-        assertThat(output.exitCode()).as(output.text()).isZero();
+    private static ClusterOptions createOptions(String certificateFile, String keyFile) {
         var options = new ClusterOptions();
         options.nodeCount = 1;
         options.coordinatorCount = 1;

@@ -1,0 +1,41 @@
+package io.cinder.load.pipeline;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.cinder.format.InputOptions;
+import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Instant;
+import java.util.Map;
+
+/// Keeps the planned expressions of pushes, whose clients send the same options with every batch. Thread-safe.
+final class EncoderCache {
+    /// An entry takes about 200 bytes per column and 20 per character of its options, so this is about 10 MB.
+    private static final long MAX_WEIGHT = 500_000;
+
+    private static final int WEIGHT_PER_COLUMN = 10;
+
+    private record Key(InputOptions options, TableDefinition table) {
+        int getWeight() {
+            return options.toString().length()
+                    + WEIGHT_PER_COLUMN * table.schema().columns().size();
+        }
+    }
+
+    private final Cache<Key, RowEncoder> encoders = CacheBuilder.newBuilder()
+            .maximumWeight(MAX_WEIGHT)
+            .<Key, RowEncoder>weigher((key, _) -> key.getWeight())
+            .build();
+
+    /// Never keeps an encoder in which `NOW()` has become a constant.
+    RowEncoder getEncoder(InputOptions options, TableDefinition table, Instant currentTime) {
+        var key = new Key(options, table);
+        RowEncoder encoder = encoders.getIfPresent(key);
+        if (encoder == null) {
+            encoder = new RowEncoder(options, table, Map.of(), currentTime);
+            if (!encoder.readsCurrentTime()) {
+                encoders.put(key, encoder);
+            }
+        }
+        return encoder;
+    }
+}

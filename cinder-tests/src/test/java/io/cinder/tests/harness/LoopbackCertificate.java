@@ -1,0 +1,28 @@
+package io.cinder.tests.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/// The PEM files of a self-signed certificate for 127.0.0.1.
+public record LoopbackCertificate(Path certificateFile, Path keyFile) {
+    public static LoopbackCertificate create(Path directory) throws IOException {
+        var files = new LoopbackCertificate(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
+        CommandOutput output = NativeTool.requireTool("openssl")
+                .run(
+                        "req",
+                        "-x509",
+                        "-nodes",
+                        "-subj",
+                        "/CN=cinder",
+                        "-addext",
+                        "subjectAltName=IP:127.0.0.1",
+                        "-keyout",
+                        files.keyFile.toString(),
+                        "-out",
+                        files.certificateFile.toString());
+        assertThat(output.exitCode()).as(output.text()).isZero();
+        return files;
+    }
+}
