@@ -125,11 +125,6 @@ public final class Coordinator {
         }
 
         @Override
-        public long getAppliedIndex() {
-            return state.processor().getStore().getLogIndex();
-        }
-
-        @Override
         public void startEpoch(long logIndex) {
             state.processor().applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
         }

@@ -17,6 +17,7 @@ import io.cinder.coordinator.replication.DeadReplicaReplacer;
 import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.routine.TaskAssigner;
+import io.cinder.coordinator.transaction.OpenTransactionReporter;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
@@ -42,6 +43,7 @@ final class LeaderTerm {
     private final ClusterState state;
     private final CommandBatcher batcher;
     private final HeartbeatTracker heartbeats;
+    private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
     private final TaskAssigner routineTasks;
     private boolean ended;
@@ -53,6 +55,7 @@ final class LeaderTerm {
         this.state = state;
         this.batcher = new CommandBatcher(environment, log, state.processor());
         this.heartbeats = new HeartbeatTracker(state.nodes());
+        this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
         this.routineTasks = new TaskAssigner(state.routineLoads(), state.nodes(), batcher.getLogTimeMillis());
@@ -65,6 +68,7 @@ final class LeaderTerm {
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
                 state.reaper(),
+                transactionReporter,
                 preparedParts,
                 fileLoadScheduler,
                 new PartitionExpirer(

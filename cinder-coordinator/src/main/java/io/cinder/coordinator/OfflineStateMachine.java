@@ -24,11 +24,6 @@ public final class OfflineStateMachine implements StateMachine {
     }
 
     @Override
-    public long getAppliedIndex() {
-        return processor.getStore().getLogIndex();
-    }
-
-    @Override
     public void startEpoch(long logIndex) {
         processor.applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
     }

@@ -1,6 +1,7 @@
 package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -10,6 +11,7 @@ import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.membership.RegisterNode;
+import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -37,7 +39,7 @@ class MembershipTest {
     void refusesDiskOfAnotherCluster() {
         var foreign = new ClusterIdentity(new UUID(1, 1), 0);
         cluster.assertRefused(
-                new RegisterNode(cluster.createRequestId(), foreign, "node-9", new Address("node-9", 1), 2, "rack"),
+                new RegisterNode(cluster.createRequestId(), foreign, "node-9", new Address("node-9", 1), 2, "rack", 0),
                 ErrorCode.IDENTITY_MISMATCH);
     }
 
@@ -114,8 +116,7 @@ class MembershipTest {
         TabletId tabletId =
                 cluster.commitLoad(table, "survived", 0).tablets().getFirst().tabletId();
         CommitTransaction running = cluster.prepareLoad(table, "running", 0);
-        cluster.group.members.forEach(member -> member.stateMachine().startEpoch(1L << 40));
-        cluster.group.electReloadedLeader();
+        cluster.group.startEpoch();
 
         cluster.assertRefused(node.createHeartbeat(0), ErrorCode.STALE_INCARNATION);
         assertThat(cluster.call(running)).isInstanceOf(CommitTransaction.Aborted.class);
@@ -125,6 +126,36 @@ class MembershipTest {
         assertThat(cluster.call(new ReadNodeAssignments(node.getId(), 0)).sharedVersions())
                 .containsEntry(tabletId, 1L);
         assertThat(node.readAssignments().sharedVersions()).isEmpty();
+    }
+
+    @Test
+    void keepsRunningIncarnationWhenRegistrationOfEndedProcessFirstArrivesLate() {
+        var delayed = new RegisterNode(
+                cluster.createRequestId(),
+                node.cluster,
+                node.registration.name(),
+                node.registration.address(),
+                2,
+                "rack",
+                node.incarnation.number());
+        node.restart();
+
+        cluster.assertRefused(delayed, ErrorCode.STALE_INCARNATION);
+        assertThat(readNodeStatus().descriptor().incarnation()).isEqualTo(node.incarnation);
+    }
+
+    @Test
+    void givesNodeOfEndedEpochNoSnapshot() {
+        var metadata =
+                new CachingMetadataClient(cluster.clientProcess.getEnvironment().scheduler(), cluster.client);
+        metadata.requireEpoch(0);
+        cluster.simulation.await(metadata.takeSnapshot(List.of(), CoordinatorFixture.TIMEOUT));
+        cluster.group.startEpoch();
+
+        assertThatThrownBy(() -> cluster.simulation.await(
+                        metadata.takeSnapshot(List.of(table.id()), CoordinatorFixture.TIMEOUT)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.STALE_INCARNATION);
+        assertThat(metadata.findCachedTable(table.id())).isEmpty();
     }
 
     private List<NodeState> readStates() {

@@ -23,6 +23,7 @@ import io.cinder.protocol.twophase.WriterId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -142,7 +143,8 @@ class PreparedTransactionTest {
                     request.confirmations().stream()
                             .map(part ->
                                     new Prepare.ConfirmedTablet(part.manifest().tabletId(), 1))
-                            .toList()));
+                            .toList(),
+                    Set.of()));
         });
         return requests;
     }

@@ -9,6 +9,8 @@ import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadBindingRecords;
+import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.ResolvePendingParts;
 import io.cinder.protocol.publish.VersionBinding;
@@ -16,6 +18,7 @@ import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.CommitTransaction;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PublishTest {
@@ -89,6 +92,28 @@ class PublishTest {
         assertThat(cluster.call(new ResolvePendingParts(List.of(committedPart, openPart, unallocatedPart)))
                         .closedParts())
                 .containsExactly(new ResolvePendingParts.ClosedPart(committedPart, 1));
+    }
+
+    @Test
+    void returnsEachRetainedCommitOnceAcrossPages() {
+        TableDescriptor wideTable = cluster.createTable("wide", 4096);
+        cluster.nodes.forEach(each -> each.maxReportedIndex = 0);
+        List<TransactionId> expectedIds = IntStream.range(0, 7)
+                .mapToObj(_ -> cluster.commitLoad(wideTable, null, 0).transactionId())
+                .toList();
+
+        ReadNodeAssignments.Response first = node.readAssignments();
+        cluster.commitLoad(wideTable, null, 0);
+        ReadBindingRecords.Page second =
+                cluster.call(new ReadBindingRecords(node.getId(), first.nextCursor(), first.logIndex()));
+
+        assertThat(first.retainedCommits())
+                .map(PublishEvent.TransactionCommitted::transactionId)
+                .isEqualTo(expectedIds.subList(0, 5));
+        assertThat(second.commits())
+                .map(PublishEvent.TransactionCommitted::transactionId)
+                .isEqualTo(expectedIds.subList(5, 7));
+        assertThat(second.nextCursor()).isZero();
     }
 
     private static PublishEvent.TransactionCommitted createEvent(CommitTransaction commit, long version) {

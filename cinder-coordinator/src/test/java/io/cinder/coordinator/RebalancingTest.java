@@ -70,7 +70,13 @@ class RebalancingTest {
     void separatesReplicasThatShareRack() {
         ScriptedNode moved = cluster.nodes.getLast();
         moved.incarnation = cluster.call(new RegisterNode(
-                        cluster.createRequestId(), moved.cluster, "node-4", new Address("node-4", 1), 2, "node-1"))
+                        cluster.createRequestId(),
+                        moved.cluster,
+                        "node-4",
+                        new Address("node-4", 1),
+                        2,
+                        "node-1",
+                        moved.incarnation.number()))
                 .incarnation();
         cluster.advanceSeconds(60);
         assertThat(getReplicaCounts()).containsExactly(20, 40, 40, 20);

@@ -45,6 +45,7 @@ final class ScriptedGroup {
 
     final List<Member> members = new ArrayList<>();
     private int leaderIndex;
+    private long lastIndex;
 
     ScriptedGroup(Simulation simulation, CoordinatorConfig config) {
         for (int index = 0; index < 3; index++) {
@@ -72,7 +73,13 @@ final class ScriptedGroup {
     }
 
     long getLastIndex() {
-        return getLeader().stateMachine().getAppliedIndex();
+        return lastIndex;
+    }
+
+    void startEpoch() {
+        lastIndex = 1L << 40;
+        members.forEach(member -> member.stateMachine().startEpoch(lastIndex));
+        electReloadedLeader();
     }
 
     void electLeader(int memberIndex) {
@@ -98,7 +105,7 @@ final class ScriptedGroup {
         @Override
         public CompletableFuture<Object> appendEntry(byte[] entry) {
             return confirmLeadership().thenApply(_ -> {
-                long logIndex = getLastIndex() + 1;
+                long logIndex = ++lastIndex;
                 return members.stream()
                         .map(member -> member.stateMachine().applyEntry(logIndex, entry))
                         .toList()

@@ -3,6 +3,7 @@ package io.cinder.coordinator;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.RegisterNode;
@@ -44,7 +45,14 @@ final class ScriptedNode {
     }
 
     void restart() {
-        registration = new RegisterNode(fixture.createRequestId(), cluster, name, process.getAddress(), 2, name);
+        registration = new RegisterNode(
+                fixture.createRequestId(),
+                cluster,
+                name,
+                process.getAddress(),
+                2,
+                name,
+                fixture.call(new GetIncarnationNumber(name)).incarnationNumber());
         RegisterNode.Response response = fixture.call(registration);
         incarnation = response.incarnation();
         cluster = response.cluster();

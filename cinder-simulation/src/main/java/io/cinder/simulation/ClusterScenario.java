@@ -89,7 +89,8 @@ public final class ClusterScenario {
     private void checkConvergence() {
         var check = new ConvergenceCheck(cluster);
         // No read runs before this, so background repair alone must close every gap.
-        waitUntilResolved(Promise.BOUNDED, check::findOutstandingWork);
+        waitUntilResolved(
+                Promise.BOUNDED, () -> faults.getMemberChanges().restoreMember().or(check::findOutstandingWork));
         waitUntilResolved(Promise.DURABLE_AND_VISIBLE, workload::readAllReplicas);
         workload.dropDatabase();
         waitUntilResolved(Promise.BOUNDED, check::findRemainingData);

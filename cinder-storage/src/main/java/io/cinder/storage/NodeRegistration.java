@@ -5,20 +5,23 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.RegisterNode;
-import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.storage.file.DataDirectory;
+import io.cinder.storage.file.DiskRetries;
 import io.cinder.storage.file.MirroredFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,25 +49,30 @@ public final class NodeRegistration {
             Environment environment,
             Rpc rpc,
             CoordinatorClient coordinator,
-            MetadataClient metadata,
+            CachingMetadataClient metadata,
             String name,
             int httpPort,
             String rack) {
         var registration = new NodeRegistration(environment, coordinator);
         var startNonce =
                 new UUID(environment.random().nextLong(), environment.random().nextLong());
-        return environment
-                .workers()
-                .submit(WorkClass.LOG_IO, () -> registration.readKnownCluster(name))
-                .thenCompose(knownCluster -> registration.registerIncarnation(new RegisterNode(
-                        startNonce, knownCluster.orElse(null), name, rpc.getLocalAddress(), httpPort, rack)))
-                .thenApply(response -> new NodeContext(
-                        environment,
-                        response.incarnation(),
-                        rpc,
-                        coordinator,
-                        metadata,
-                        response.cluster().epoch()));
+        return DiskRetries.submitTask(environment, "read the identity file", () -> registration.readKnownCluster(name))
+                .thenCompose(knownCluster -> registration.registerIncarnation(
+                        name,
+                        knownCluster.orElse(null),
+                        replacedNumber -> new RegisterNode(
+                                startNonce,
+                                knownCluster.orElse(null),
+                                name,
+                                rpc.getLocalAddress(),
+                                httpPort,
+                                rack,
+                                replacedNumber)))
+                .thenApply(response -> {
+                    int epoch = response.cluster().epoch();
+                    metadata.requireEpoch(epoch);
+                    return new NodeContext(environment, response.incarnation(), rpc, coordinator, metadata, epoch);
+                });
     }
 
     private Optional<ClusterIdentity> readKnownCluster(String name) throws IOException {
@@ -84,26 +92,33 @@ public final class NodeRegistration {
         return identity.map(DiskIdentity::cluster);
     }
 
-    private CompletableFuture<RegisterNode.Response> registerIncarnation(RegisterNode request) {
+    private CompletableFuture<RegisterNode.Response> registerIncarnation(
+            String name, @Nullable ClusterIdentity knownCluster, LongFunction<RegisterNode> requestFactory) {
         var registered = new CompletableFuture<RegisterNode.Response>();
-        sendUntilAnswered(request, registered);
-        return registered.thenCompose(response -> environment.workers().submit(WorkClass.LOG_IO, () -> {
-            if (!response.cluster().equals(request.knownCluster())) {
-                identityFile.writeRecord(new DiskIdentity(response.cluster(), request.name()));
+        sendUntilAnswered(name, requestFactory, registered);
+        return registered.thenCompose(response -> DiskRetries.submitTask(environment, "write the identity file", () -> {
+            if (!response.cluster().equals(knownCluster)) {
+                identityFile.writeRecord(new DiskIdentity(response.cluster(), name));
             }
             return response;
         }));
     }
 
-    private void sendUntilAnswered(RegisterNode request, CompletableFuture<RegisterNode.Response> result) {
+    private void sendUntilAnswered(
+            String name, LongFunction<RegisterNode> requestFactory, CompletableFuture<RegisterNode.Response> result) {
         Futures.addCallback(
-                coordinator.call(request, REQUEST_TIMEOUT), environment.scheduler(), result::complete, failure -> {
+                coordinator
+                        .call(new GetIncarnationNumber(name), REQUEST_TIMEOUT)
+                        .thenCompose(newest ->
+                                coordinator.call(requestFactory.apply(newest.incarnationNumber()), REQUEST_TIMEOUT)),
+                environment.scheduler(),
+                result::complete,
+                failure -> {
                     if (failure.getCode().isRetryable()) {
-                        LOG.warn(
-                                "Node '{}' is waiting for a coordinator leader: {}",
-                                request.name(),
-                                failure.getMessage());
-                        environment.scheduler().schedule(RETRY_DELAY, () -> sendUntilAnswered(request, result));
+                        LOG.warn("Node '{}' is waiting for a coordinator leader: {}", name, failure.getMessage());
+                        environment
+                                .scheduler()
+                                .schedule(RETRY_DELAY, () -> sendUntilAnswered(name, requestFactory, result));
                     } else {
                         result.completeExceptionally(failure);
                     }

@@ -2,7 +2,9 @@ package io.cinder.storage;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.compaction.Compactor;
@@ -10,9 +12,10 @@ import io.cinder.storage.repair.PendingSegmentFetcher;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /// Stores the segments of a [Prepare], and confirms the parts that are then whole. It runs on the event loop.
 final class PrepareHandler {
@@ -30,40 +33,50 @@ final class PrepareHandler {
     }
 
     CompletableFuture<Prepare.Response> handlePrepare(Prepare request) {
-        CinderException refusal = findRefusal(request);
-        if (refusal != null) {
-            return CompletableFuture.failedFuture(refusal);
-        }
-        return storage.log()
-                .appendSegments(request.transactionId(), request.segments())
-                .thenCompose(_ -> fetchIncompleteParts(request))
-                .thenApply(_ -> confirmParts(request));
-    }
-
-    private @Nullable CinderException findRefusal(Prepare request) {
         if (!request.segments().isEmpty() && !storage.diskMonitor().hasSpaceForLoads()) {
-            return new CinderException(
+            return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.DISK_FULL,
                     "The disk of nodeId=%s is full: %s"
                             .formatted(
-                                    incarnation.nodeId(), storage.diskMonitor().describeSpace()));
+                                    incarnation.nodeId(), storage.diskMonitor().describeSpace())));
         }
+        Set<TabletId> refusedTabletIds = findTabletsOverLimit(request);
+        return storage.log()
+                .appendSegments(request.transactionId(), selectNewSegments(request, refusedTabletIds))
+                .thenCompose(_ -> fetchIncompleteParts(request, refusedTabletIds))
+                .thenApply(_ -> new Prepare.Response(incarnation, confirmParts(request), refusedTabletIds));
+    }
+
+    private Set<TabletId> findTabletsOverLimit(Prepare request) {
+        Set<TabletId> tabletIds = new LinkedHashSet<>();
         for (Prepare.PendingSegment segment : request.segments()) {
             Replica replica = storage.replicas().findReplica(segment.tabletId());
             if (replica != null && compactor.isOverLimit(replica)) {
-                return new CinderException(
-                        ErrorCode.OVERLOADED,
-                        "Compaction of tabletId=%s on nodeId=%s is behind: segmentCount=%d"
-                                .formatted(segment.tabletId(), incarnation.nodeId(), replica.getSegmentCount()));
+                tabletIds.add(segment.tabletId());
             }
         }
-        return null;
+        return tabletIds;
     }
 
-    private CompletableFuture<Void> fetchIncompleteParts(Prepare request) {
+    /// A loader that needs a refused tablet repeats the whole request, which must not fill the log with copies.
+    private List<Prepare.PendingSegment> selectNewSegments(Prepare request, Set<TabletId> refusedTabletIds) {
+        if (refusedTabletIds.isEmpty()) {
+            return request.segments();
+        }
+        return request.segments().stream()
+                .filter(segment -> !refusedTabletIds.contains(segment.tabletId())
+                        && !storage.pending()
+                                .holdsSegment(
+                                        new PartId(request.transactionId(), segment.tabletId()),
+                                        segment.segmentIndex()))
+                .toList();
+    }
+
+    private CompletableFuture<Void> fetchIncompleteParts(Prepare request, Set<TabletId> refusedTabletIds) {
         List<CompletableFuture<Void>> fetches = new ArrayList<>();
         for (Prepare.Confirmation confirmation : request.confirmations()) {
             if (!storage.pending().holdsWholePart(request.transactionId(), confirmation.manifest())
+                    && !refusedTabletIds.contains(confirmation.manifest().tabletId())
                     && storage.diskMonitor().hasSpaceForLoads()) {
                 fetches.add(fetcher.fetchPart(request.transactionId(), confirmation));
             }
@@ -71,7 +84,7 @@ final class PrepareHandler {
         return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new));
     }
 
-    private Prepare.Response confirmParts(Prepare request) {
+    private List<Prepare.ConfirmedTablet> confirmParts(Prepare request) {
         List<Prepare.ConfirmedTablet> confirmedTablets =
                 new ArrayList<>(request.confirmations().size());
         for (Prepare.Confirmation confirmation : request.confirmations()) {
@@ -82,6 +95,6 @@ final class PrepareHandler {
                         manifest.tabletId(), replica == null ? 0 : compactor.getCompactionDebt(replica)));
             }
         }
-        return new Prepare.Response(incarnation, confirmedTablets);
+        return confirmedTablets;
     }
 }

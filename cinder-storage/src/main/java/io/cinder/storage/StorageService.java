@@ -188,7 +188,7 @@ public final class StorageService {
         storage.diskMonitor().refreshSpace();
         storage.log().releaseIdleFiles();
         cleaner.cleanParts(subscriber.getAppliedIndex());
-        checkpointer.writeCheckpointIfDue();
+        checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes());
         repairs.startDueRepairs();
         compactor.startDueMerges();
         reclaimer.reclaimFiles();

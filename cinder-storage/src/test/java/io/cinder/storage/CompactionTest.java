@@ -4,8 +4,11 @@ import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static io.cinder.storage.StorageCluster.TABLET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.replica.Prepare;
 import io.cinder.storage.replica.TabletSnapshot;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -109,5 +112,26 @@ class CompactionTest {
         IntStream.of(ALL_NODES).forEach(nodeIndex -> cluster.getNode(nodeIndex).failPower());
         cluster.restartNode(0);
         cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void storesOtherTabletsOnceWhenOneReplicaIsAtItsSegmentLimit() {
+        var cluster = new StorageCluster(11, StorageCluster.SMALL_CONFIG, 2);
+        cluster.getNode(0).stallWorkers(EnumSet.complementOf(EnumSet.of(WorkClass.LOG_IO)));
+        cluster.runLoads(StorageCluster.SMALL_CONFIG.compaction().maxSegmentCount(), 1, 0);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 10);
+        Prepare request = load.createLastPrepare(load.segments());
+        cluster.prepareLoad(load, 1);
+
+        Prepare.Response response = cluster.simulation.await(cluster.sendPrepare(0, request));
+        assertThat(response.refusedTabletIds()).containsExactly(TABLET);
+        assertThat(response.confirmedTablets())
+                .extracting(Prepare.ConfirmedTablet::tabletId)
+                .containsExactly(cluster.getTabletIds().getLast());
+
+        long syncCount = cluster.getNode(0).getDisk().getSyncCount();
+        assertThat(cluster.simulation.await(cluster.sendPrepare(0, request))).isEqualTo(response);
+        assertThat(cluster.getNode(0).getDisk().getSyncCount()).isEqualTo(syncCount);
     }
 }

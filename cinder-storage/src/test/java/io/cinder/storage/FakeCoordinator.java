@@ -14,6 +14,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -24,6 +25,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.ResolvePendingParts;
@@ -54,6 +56,7 @@ final class FakeCoordinator {
 
     private static final TableDescriptor TABLE =
             new TableDescriptor(new TableId(1), new DatabaseId(1), new TableDefinition("test", SCHEMA, 3, Map.of()));
+    private static final int PAGE_RECORD_COUNT = 5;
     private static final Duration POLL_CHECK_INTERVAL = Duration.ofMillis(5);
 
     private final Scheduler scheduler;
@@ -76,15 +79,22 @@ final class FakeCoordinator {
         this.nodeIds = nodeIds;
         Rpc rpc = process.getRpc();
         registerHandler(rpc, ProbeLeader.class, _ -> Empty.INSTANCE);
+        registerHandler(rpc, GetIncarnationNumber.class, _ -> new GetIncarnationNumber.Response(0));
         registerHandler(rpc, RegisterNode.class, this::registerNode);
         registerHandler(rpc, Heartbeat.class, this::handleHeartbeat);
         registerHandler(rpc, ReadNodeAssignments.class, this::readAssignments);
+        registerHandler(rpc, ReadBindingRecords.class, this::readBindingRecords);
         registerHandler(rpc, ResolvePendingParts.class, this::resolveParts);
         registerHandler(
                 rpc,
                 ReadSnapshot.class,
                 _ -> new ReadSnapshot.Response(
-                        events.size(), null, incarnationsByNonce.size(), List.copyOf(nodes.values()), List.of()));
+                        events.size(),
+                        null,
+                        incarnationsByNonce.size(),
+                        List.copyOf(nodes.values()),
+                        List.of(),
+                        cluster.epoch()));
         rpc.registerHandler(PollPublishes.class, request -> {
             var response = new CompletableFuture<PollPublishes.Response>();
             answerPoll((int) request.afterIndex(), request.maxWait(), response);
@@ -141,6 +151,12 @@ final class FakeCoordinator {
         cluster = new ClusterIdentity(cluster.clusterId(), cluster.epoch() + 1);
         tabletVersions.put(tabletId, version);
         sharedVersions = new TreeMap<>(tabletVersions);
+        retainedCommits.clear();
+    }
+
+    /// Acts like a restart of every coordinator with an old disk.
+    void forgetVersionsAfter(TabletId tabletId, long version) {
+        tabletVersions.put(tabletId, version);
         retainedCommits.clear();
     }
 
@@ -210,8 +226,16 @@ final class FakeCoordinator {
                 events.size(),
                 List.of(TABLE),
                 createAssignments(tabletVersions.keySet()),
-                List.copyOf(retainedCommits.values()),
-                request.dataEpoch() == cluster.epoch() ? Map.of() : sharedVersions);
+                List.of(),
+                request.dataEpoch() == cluster.epoch() ? Map.of() : sharedVersions,
+                retainedCommits.isEmpty() ? 0 : retainedCommits.firstKey());
+    }
+
+    private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {
+        long nextCursor = request.cursor() + PAGE_RECORD_COUNT;
+        return new ReadBindingRecords.Page(
+                List.copyOf(retainedCommits.subMap(request.cursor(), nextCursor).values()),
+                nextCursor > request.throughIndex() ? 0 : nextCursor);
     }
 
     private List<ReplicaAssignment> createAssignments(Collection<TabletId> tabletIds) {

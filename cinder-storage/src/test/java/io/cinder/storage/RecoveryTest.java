@@ -10,7 +10,9 @@ import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,5 +107,57 @@ class RecoveryTest {
         cluster.waitUntilSettled();
         IntStream.of(ALL_NODES).forEach(cluster::restartNode);
         cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void refusesToStartUntilRecoveryWhenCoordinatorsForgotVersions() {
+        cluster.runLoads(5, 100, ALL_NODES);
+        cluster.waitUntilSettled();
+        cluster.coordinator.forgetVersionsAfter(StorageCluster.TABLET, 3);
+
+        assertThatThrownBy(() -> cluster.restartNode(0)).hasMessageContaining("coordinators have only version=3");
+
+        cluster.startEpoch(3);
+        cluster.restartNode(0);
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void keepsDataFilesOfLostCheckpointUntilPeersHaveReplacedThem() {
+        cluster.runLoads(30, 100, ALL_NODES);
+        cluster.waitUntilSettled();
+        IntStream.of(ALL_NODES).forEach(nodeIndex -> cluster.getNode(nodeIndex).kill());
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        List<String> dataPaths = disk.listFiles().stream()
+                .filter(path -> path.startsWith("data/"))
+                .toList();
+        disk.flipBit("checkpoint", 200);
+        disk.flipBit("checkpoint.mirror", 200);
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.restartNode(0);
+            simulation.runFor(Duration.ofSeconds(30));
+            assertThat(disk.listFiles()).containsAll(dataPaths).contains("checkpoint.damaged");
+        }
+
+        cluster.restartNode(1);
+        simulation.runUntil(() -> Collections.disjoint(disk.listFiles(), dataPaths));
+        cluster.getNode(1).kill();
+        cluster.getNode(0).failPower();
+        cluster.restartNode(0);
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void finishesStartingWhenFailingDiskRecovers() {
+        cluster.runLoads(3, 100, ALL_NODES);
+        SimulatedProcess node = cluster.getNode(0);
+        node.getDisk().setErrorProbability(1);
+        CompletableFuture<StorageService> service = cluster.startService(node, node.getName());
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(service).isNotDone();
+
+        node.getDisk().setErrorProbability(0.1);
+        assertThat(simulation.await(service).isReady()).isTrue();
     }
 }

@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.transport.Address;
+import io.cinder.storage.repair.RepairConfig;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -125,16 +131,106 @@ class RepairTest {
         cluster.assertReadsAreExact(2);
     }
 
-    /// Flips a bit among the values of node 0's only segment, and returns the path of its file.
-    private String corruptSettledReplica() {
+    @Test
+    void fillsAndReportsNewReplicaWithoutRepairDelayOrCheckpointInterval() {
+        StorageConfig small = StorageCluster.SMALL_CONFIG;
+        Duration longDelay = Duration.ofMinutes(1);
+        var slowCluster = new StorageCluster(
+                3,
+                new StorageConfig(
+                        small.files(),
+                        small.compaction(),
+                        new RepairConfig(longDelay, 2 << 10, 2),
+                        small.heartbeatInterval(),
+                        longDelay,
+                        small.pendingCheckInterval(),
+                        small.scrubInterval()),
+                1);
+        slowCluster.runLoads(3, 100, ALL_NODES);
+        slowCluster.simulation.runUntil(() -> slowCluster.coordinator.getRetainedCommitCount() == 0);
+
+        slowCluster.getNode(2).getDisk().wipe();
+        slowCluster.restartNode(2);
+        slowCluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(slowCluster.getStatistics(2).totals().repairedBytes()).isPositive();
+        assertThat(slowCluster.coordinator.getReportedGaps(2)).isEmpty();
+    }
+
+    @Test
+    void replacesRowsetThatStaysUnreadable() {
+        String path = loadSettledSegment();
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        disk.setUnreadable(path, true);
+        assertThatThrownBy(() -> cluster.assertReadsAreExact(0)).hasMessageContaining("Input/output error");
+
+        simulation.runUntil(() -> !disk.listFiles().contains(path), Duration.ofSeconds(5));
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void servesUnreadableRowsetAgainWhenErrorsEndAndNoPeerHasIt() {
+        String path = loadSettledSegment();
+        cluster.getNode(1).kill();
+        cluster.getNode(2).kill();
+        cluster.getNode(0).getDisk().setUnreadable(path, true);
+        simulation.runUntil(() -> cluster.coordinator.getReportedGaps(0).containsKey(TABLET));
+
+        cluster.getNode(0).getDisk().setUnreadable(path, false);
+        simulation.runUntil(() -> cluster.coordinator.getReportedGaps(0).isEmpty());
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void answersReadWhenSourcePausesInTheMiddleOfLargeSegment() {
+        cluster.runLoads(1, 10_000, 0, 1);
+        List<Address> rangeSources = new ArrayList<>();
+        simulation.getNetwork().setFrameFilter(frame -> {
+            if (frame.bytes().length > StorageCluster.SMALL_CONFIG.repair().maxMessageBytes()) {
+                rangeSources.add(frame.source());
+            }
+            return true;
+        });
+        CompletableFuture<TabletSnapshot> read = cluster.openSnapshot(2, TABLET, 1);
+        simulation.runUntil(() -> rangeSources.size() == 3);
+
+        cluster.getNode(rangeSources.contains(cluster.getNode(0).getAddress()) ? 0 : 1)
+                .pause();
+
+        cluster.assertSnapshotIsExact(simulation.await(read), TABLET, 1);
+    }
+
+    @Test
+    void confirmsNothingButAnswersReadsWhileLogIsStalled() {
+        cluster.getNode(2).stallWorkers(Set.of(WorkClass.LOG_IO));
+        for (int index = 0; index < 30; index++) {
+            assertThat(simulation.await(cluster.submitLoad(cluster.beginLoad(List.of(TABLET), 1, 50))))
+                    .isTrue();
+        }
+        StorageCluster.Load load = cluster.beginLoad(List.of(TABLET), 1, 50);
+        assertThatThrownBy(() -> cluster.prepareLoad(load, 2)).hasFieldOrPropertyWithValue("code", ErrorCode.TIMEOUT);
+        cluster.assertReadsAreExact(ALL_NODES);
+
+        cluster.coordinator.abortTransaction(load.transactionId());
+        cluster.getNode(2).resumeWorkers();
+        cluster.waitUntilSettled();
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    /// Loads one segment, and returns the path of its file on node 0.
+    private String loadSettledSegment() {
         cluster.runLoads(1, 2000, ALL_NODES);
         cluster.waitUntilSettled();
-        SimulatedDisk disk = cluster.getNode(0).getDisk();
-        String path = disk.listFiles().stream()
+        return cluster.getNode(0).getDisk().listFiles().stream()
                 .filter(name -> name.endsWith(".segments"))
                 .findFirst()
                 .orElseThrow();
-        disk.flipBit(path, 8000);
+    }
+
+    /// Flips a bit among the values of node 0's only segment, and returns the path of its file.
+    private String corruptSettledReplica() {
+        String path = loadSettledSegment();
+        cluster.getNode(0).getDisk().flipBit(path, 8000);
         assertThatThrownBy(() -> cluster.assertReadsAreExact(0))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
         return path;

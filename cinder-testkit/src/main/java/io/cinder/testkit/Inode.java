@@ -1,5 +1,6 @@
 package io.cinder.testkit;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class Inode {
     private byte[] bytes = new byte[0];
     private int sizeBytes;
     private int syncedSizeBytes;
+    private boolean unreadable;
 
     Inode(boolean directory) {
         this.directory = directory;
@@ -31,7 +33,14 @@ final class Inode {
         return sizeBytes;
     }
 
-    void readBytes(int position, ByteBuffer target) {
+    void setUnreadable(boolean unreadable) {
+        this.unreadable = unreadable;
+    }
+
+    void readBytes(int position, ByteBuffer target) throws IOException {
+        if (unreadable) {
+            throw new IOException("Input/output error");
+        }
         if (target.hasRemaining()) {
             target.put(bytes, position, target.remaining());
         }

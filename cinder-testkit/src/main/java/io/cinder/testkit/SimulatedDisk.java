@@ -76,6 +76,11 @@ public final class SimulatedDisk {
         errorProbability = probability;
     }
 
+    /// Makes every read of the file at `path` fail, as bad sectors do.
+    public void setUnreadable(String path, boolean unreadable) {
+        getInode(path).setUnreadable(unreadable);
+    }
+
     /// Makes syncs succeed without effect, to prove that a checker detects lost data.
     public void setSyncIgnored(boolean ignored) {
         syncIgnored = ignored;

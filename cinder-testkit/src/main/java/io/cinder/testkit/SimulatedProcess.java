@@ -1,6 +1,7 @@
 package io.cinder.testkit;
 
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transport.Address;
@@ -8,6 +9,7 @@ import io.cinder.protocol.transport.Transport;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,15 @@ public final class SimulatedProcess {
         run.scheduler().resume();
     }
 
+    /// Acts like a disk that hangs: new tasks of `workClasses` wait for [#resumeWorkers], while the event loop runs.
+    public void stallWorkers(Set<WorkClass> workClasses) {
+        run.workers().stallTasks(workClasses);
+    }
+
+    public void resumeWorkers() {
+        run.workers().resumeTasks();
+    }
+
     /// Acts like SIGKILL: unsynced writes survive, and peers see their connections close.
     public void kill() {
         if (isRunning()) {
@@ -135,8 +146,12 @@ public final class SimulatedProcess {
         var workers = new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1));
         InstantSource wallClock = () -> WALL_CLOCK_ORIGIN.plusNanos(simulation.getNanoTime() + wallClockOffsetNanos);
         var environment = new Environment(scheduler, workers, disk.mount(), wallClock, random.split());
-        return new Run(scheduler, environment, simulation.getNetwork().createTransport(address, scheduler));
+        return new Run(scheduler, workers, environment, simulation.getNetwork().createTransport(address, scheduler));
     }
 
-    private record Run(SimulatedScheduler scheduler, Environment environment, SimulatedTransport transport) {}
+    private record Run(
+            SimulatedScheduler scheduler,
+            SimulatedWorkers workers,
+            Environment environment,
+            SimulatedTransport transport) {}
 }

@@ -2,6 +2,9 @@ package io.cinder.testkit;
 
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -13,6 +16,8 @@ final class SimulatedWorkers implements Workers {
 
     private final SimulatedScheduler scheduler;
     private final LongSupplier delayNanos;
+    private final List<Runnable> stalledTasks = new ArrayList<>();
+    private Set<WorkClass> stalledClasses = Set.of();
 
     SimulatedWorkers(SimulatedScheduler scheduler, LongSupplier delayNanos) {
         this.scheduler = scheduler;
@@ -22,6 +27,30 @@ final class SimulatedWorkers implements Workers {
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
         var result = new CompletableFuture<T>();
+        if (stalledClasses.contains(workClass)) {
+            stalledTasks.add(() -> scheduleTask(task, result));
+        } else {
+            scheduleTask(task, result);
+        }
+        return result;
+    }
+
+    @Override
+    public int getParallelism(WorkClass workClass) {
+        return PARALLELISM;
+    }
+
+    void stallTasks(Set<WorkClass> workClasses) {
+        stalledClasses = workClasses;
+    }
+
+    void resumeTasks() {
+        stalledClasses = Set.of();
+        stalledTasks.forEach(Runnable::run);
+        stalledTasks.clear();
+    }
+
+    private <T extends @Nullable Object> void scheduleTask(Callable<T> task, CompletableFuture<T> result) {
         scheduler.scheduleNanos(delayNanos.getAsLong(), () -> {
             try {
                 T value = task.call();
@@ -30,11 +59,5 @@ final class SimulatedWorkers implements Workers {
                 scheduler.scheduleNanos(delayNanos.getAsLong(), () -> result.completeExceptionally(failure));
             }
         });
-        return result;
-    }
-
-    @Override
-    public int getParallelism(WorkClass workClass) {
-        return PARALLELISM;
     }
 }

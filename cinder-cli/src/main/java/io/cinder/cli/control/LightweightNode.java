@@ -64,7 +64,7 @@ final class LightweightNode implements PublishSubscriber.Applier {
         var coordinator = new RetryingCoordinatorClient(environment, rpc, coordinatorAddresses);
         var metadata = new CachingMetadataClient(environment.scheduler(), coordinator);
         return coordinator
-                .call(new RegisterNode(UUID.randomUUID(), null, name, rpc.getLocalAddress(), 0, name), TIMEOUT)
+                .call(new RegisterNode(UUID.randomUUID(), null, name, rpc.getLocalAddress(), 0, name, 0), TIMEOUT)
                 .thenApply(response -> new NodeContext(
                         environment,
                         response.incarnation(),

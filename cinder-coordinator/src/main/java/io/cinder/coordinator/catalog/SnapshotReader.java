@@ -38,7 +38,8 @@ public final class SnapshotReader {
                 current.version() == request.knownCatalogVersion() ? null : current,
                 nodes.getVersion(),
                 getNodesChangedAfter(request.knownNodesVersion()),
-                deltas);
+                deltas,
+                store.getEpoch());
     }
 
     private List<NodeDescriptor> getNodesChangedAfter(long knownVersion) {

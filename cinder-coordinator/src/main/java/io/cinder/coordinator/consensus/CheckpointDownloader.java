@@ -3,6 +3,7 @@ package io.cinder.coordinator.consensus;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.DiskFile;
 import io.cinder.core.runtime.Futures;
@@ -68,6 +69,9 @@ final class CheckpointDownloader {
                             snapshotIndex,
                             source,
                             failure.getMessage());
+                    if (failure.getCode() == ErrorCode.CORRUPT_DATA || failure.getCode() == ErrorCode.DISK_FAILURE) {
+                        context.rpc().send(source, new CheckpointVerifier.DownloadFailed(snapshotIndex));
+                    }
                 });
     }
 

@@ -30,6 +30,7 @@ final class MemberLifecycle {
     private final Address localAddress;
     private final PeerProber prober;
     private final CheckpointDownloader downloader;
+    private final CheckpointVerifier verifier;
     private final CompletableFuture<CinderException> termination = new CompletableFuture<>();
     private @Nullable MemberStorage storage;
     private @Nullable RaftSession session;
@@ -43,11 +44,14 @@ final class MemberLifecycle {
         this.localAddress = context.settings().getLocalAddress();
         this.prober = new PeerProber(context);
         this.downloader = new CheckpointDownloader(context);
+        this.verifier = new CheckpointVerifier(context);
     }
 
     void startMember() {
         context.rpc().registerHandler(MemberStatus.Probe.class, this::answerProbe);
         context.rpc().registerReceiver(RaftEnvelope.class, (_, envelope) -> receiveEnvelope(envelope));
+        context.rpc()
+                .registerReceiver(CheckpointVerifier.DownloadFailed.class, (_, report) -> verifyCheckpoint(report));
         loadStorage();
         runPeriodicTasks();
     }
@@ -210,6 +214,17 @@ final class MemberLifecycle {
             startIncarnation(current);
         } else if (envelope.incarnations().getOrDefault(sender, 0L) == current.getIncarnation(sender)) {
             session.receiveEnvelope(envelope);
+        }
+    }
+
+    private void verifyCheckpoint(CheckpointVerifier.DownloadFailed report) {
+        MemberStorage current = storage;
+        if (current != null) {
+            verifier.verifyCheckpoint(current, report, failure -> {
+                if (current.equals(storage)) {
+                    handleFailure(failure);
+                }
+            });
         }
     }
 

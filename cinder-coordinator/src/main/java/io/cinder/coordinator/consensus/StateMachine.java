@@ -8,10 +8,8 @@ import java.util.Optional;
 /// The whole state, with its applied index, is in a [io.cinder.coordinator.store.KeyValueStore], so a log snapshot is a
 /// checkpoint of that store.
 public interface StateMachine {
-    /// Applies a committed entry whose `logIndex` exceeds [#getAppliedIndex]. An exception stops the process.
+    /// Applies a committed entry whose `logIndex` exceeds all earlier ones. An exception stops the process.
     Object applyEntry(long logIndex, byte[] entry);
-
-    long getAppliedIndex();
 
     /// Returns the identity that the first entry created.
     Optional<ClusterIdentity> findClusterIdentity();

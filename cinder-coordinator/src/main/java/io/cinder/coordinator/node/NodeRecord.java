@@ -4,20 +4,15 @@ import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
-import java.util.List;
 import java.util.UUID;
 
 /// The replicated state of one node.
 ///
-/// @param startNonces those of the most recent incarnations, the current one last
+/// @param startNonce that of the current incarnation
 /// @param changeIndex the log index of the last change to `descriptor`
 /// @param changeLogTimeMillis the log time of that change
 public record NodeRecord(
-        NodeDescriptor descriptor,
-        List<UUID> startNonces,
-        long changeIndex,
-        long changeLogTimeMillis,
-        NodeSpace space) {
+        NodeDescriptor descriptor, UUID startNonce, long changeIndex, long changeLogTimeMillis, NodeSpace space) {
     public NodeId getId() {
         return descriptor.getId();
     }

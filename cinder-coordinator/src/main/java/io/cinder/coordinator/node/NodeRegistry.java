@@ -14,6 +14,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeMembership;
@@ -27,13 +28,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /// The registered nodes and their incarnations. Confined to the event loop.
 public final class NodeRegistry {
-    /// A registration is delayed by seconds at most, in which a process cannot start this often.
-    private static final int MAX_START_NONCE_COUNT = 16;
 
     /// Records what the leader observed of one incarnation.
     @TypeId(201)
@@ -51,6 +49,11 @@ public final class NodeRegistry {
         storedNodes = store.openMap(RecordType.NODE, NodeRecord.class);
         nodeIds = store.openCounter("nodeId");
         storedNodes.forEachValue(this::indexNode);
+        handlers.addRead(
+                GetIncarnationNumber.class,
+                request -> new GetIncarnationNumber.Response(findRegistration(request.name())
+                        .map(node -> node.descriptor().incarnation().number())
+                        .orElse(0L)));
         handlers.addCommand(RegisterNode.class, this::registerNode);
         handlers.addInternalCommand(UpdateNode.class, this::updateNode);
     }
@@ -89,7 +92,7 @@ public final class NodeRegistry {
     public void setMembership(NodeRecord node, NodeMembership membership) {
         storeNode(new NodeRecord(
                 node.descriptor().withMembership(membership),
-                node.startNonces(),
+                node.startNonce(),
                 store.getLogIndex(),
                 store.getLogTimeMillis(),
                 node.space()));
@@ -139,45 +142,42 @@ public final class NodeRegistry {
                     "The disk of node '%s' belongs to %s, but the coordinators have %s"
                             .formatted(command.name(), known, cluster));
         }
-        Optional<NodeRecord> previous = nodes.values().stream()
-                .filter(node -> node.descriptor().name().equals(command.name()))
-                .findFirst();
+        Optional<NodeRecord> previous = findRegistration(command.name());
         return new RegisterNode.Response(
                 cluster, previous.isPresent() ? restartNode(previous.get(), command) : addNode(command));
+    }
+
+    private Optional<NodeRecord> findRegistration(String name) {
+        return nodes.values().stream()
+                .filter(node -> node.descriptor().name().equals(name))
+                .findFirst();
     }
 
     private NodeIncarnation addNode(RegisterNode command) {
         var incarnation =
                 new NodeIncarnation(new NodeId(Math.toIntExact(nodeIds.incrementAndGet())), store.getEpochBaseId() + 1);
-        storeIncarnation(command, incarnation, List.of(), NodeSpace.UNKNOWN);
+        storeIncarnation(command, incarnation, NodeSpace.UNKNOWN);
         return incarnation;
     }
 
     private NodeIncarnation restartNode(NodeRecord previous, RegisterNode command) {
         NodeIncarnation current = previous.descriptor().incarnation();
-        if (previous.startNonces().getLast().equals(command.startNonce())) {
+        if (previous.startNonce().equals(command.startNonce())) {
             return current;
         }
-        // A late copy from an earlier process must not fence the running one.
-        if (previous.startNonces().contains(command.startNonce())) {
+        if (command.replacedIncarnationNumber() != current.number()) {
             throw new CinderException(
                     ErrorCode.STALE_INCARNATION,
-                    "Node '%s' has registered again since startNonce=%s"
-                            .formatted(command.name(), command.startNonce()));
+                    "Node '%s' has registered again since incarnation=%d"
+                            .formatted(command.name(), command.replacedIncarnationNumber()));
         }
         var incarnation = new NodeIncarnation(current.nodeId(), Math.max(current.number(), store.getEpochBaseId()) + 1);
-        storeIncarnation(command, incarnation, previous.startNonces(), previous.space());
+        storeIncarnation(command, incarnation, previous.space());
         restartListeners.forEach(listener -> listener.accept(incarnation.nodeId()));
         return incarnation;
     }
 
-    private void storeIncarnation(
-            RegisterNode command, NodeIncarnation incarnation, List<UUID> earlierNonces, NodeSpace space) {
-        var startNonces = new ArrayList<>(earlierNonces);
-        startNonces.add(command.startNonce());
-        if (startNonces.size() > MAX_START_NONCE_COUNT) {
-            startNonces.removeFirst();
-        }
+    private void storeIncarnation(RegisterNode command, NodeIncarnation incarnation, NodeSpace space) {
         NodeRecord previous = nodes.get(incarnation.nodeId());
         NodeMembership membership = previous == null || previous.isRemoved()
                 ? NodeMembership.ACTIVE
@@ -190,7 +190,8 @@ public final class NodeRegistry {
                 command.rack(),
                 NodeState.ALIVE,
                 membership);
-        storeNode(new NodeRecord(descriptor, startNonces, store.getLogIndex(), store.getLogTimeMillis(), space));
+        storeNode(
+                new NodeRecord(descriptor, command.startNonce(), store.getLogIndex(), store.getLogTimeMillis(), space));
     }
 
     private void updateNode(UpdateNode command) {
@@ -201,7 +202,7 @@ public final class NodeRegistry {
         boolean stateChanged = node.descriptor().state() != command.state();
         storeNode(new NodeRecord(
                 node.descriptor().withState(command.state()),
-                node.startNonces(),
+                node.startNonce(),
                 stateChanged ? store.getLogIndex() : node.changeIndex(),
                 stateChanged ? store.getLogTimeMillis() : node.changeLogTimeMillis(),
                 command.space()));

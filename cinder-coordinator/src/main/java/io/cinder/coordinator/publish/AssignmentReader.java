@@ -10,18 +10,21 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /// Answers [ReadNodeAssignments]: everything that a node needs to continue without the events that it missed.
 public final class AssignmentReader {
+    /// Keeps a page under 1 MB, and its scan, which delays commits, to a few milliseconds.
+    private static final int MAX_SCANNED_BINDING_COUNT = 20_000;
+
     private final StateStore store;
     private final TabletDirectory tablets;
     private final TabletVersions versions;
@@ -37,40 +40,58 @@ public final class AssignmentReader {
 
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addRead(ReadNodeAssignments.class, this::readAssignments);
+        handlers.addRead(ReadBindingRecords.class, this::readBindingRecords);
     }
 
     private ReadNodeAssignments.Response readAssignments(ReadNodeAssignments request) {
         NodeId nodeId = request.nodeId();
         var tables = new TreeMap<TableId, TableDescriptor>();
         var assignments = new ArrayList<ReplicaAssignment>();
-        var tabletIds = new HashSet<TabletId>();
+
         var sharedVersions = new LinkedHashMap<TabletId, Long>();
         for (TabletState tablet : tablets.getNodeTablets(nodeId)) {
             tables.put(tablet.getTableDescriptor().id(), tablet.getTableDescriptor());
             assignments.add(tablet.createAssignment(nodeId));
-            tabletIds.add(tablet.getId());
+
             versions.findLastVersionOfEpoch(tablet, request.dataEpoch())
                     .ifPresent(version -> sharedVersions.put(tablet.getId(), version));
         }
+        ReadBindingRecords.Page page = readBindingRecords(new ReadBindingRecords(nodeId, 0, store.getLogIndex()));
         return new ReadNodeAssignments.Response(
                 store.getLogIndex(),
                 List.copyOf(tables.values()),
                 assignments,
-                readRetainedCommits(tabletIds),
-                sharedVersions);
+                page.commits(),
+                sharedVersions,
+                page.nextCursor());
     }
 
-    private List<PublishEvent.TransactionCommitted> readRetainedCommits(Set<TabletId> tabletIds) {
+    private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {
         var commits = new ArrayList<PublishEvent.TransactionCommitted>();
-        bindingRecords.scanRecords(0, record -> {
+        var scannedCount = new AtomicLong();
+        var nextCursor = new AtomicLong();
+        bindingRecords.scanRecords(request.cursor(), record -> {
+            if (record.commitIndex() > request.throughIndex()) {
+                return false;
+            }
+            if (scannedCount.getAndAdd(record.bindings().size()) >= MAX_SCANNED_BINDING_COUNT) {
+                nextCursor.set(record.sequenceNumber());
+                return false;
+            }
             List<VersionBinding> bindings = record.bindings().stream()
-                    .filter(binding -> tabletIds.contains(binding.manifest().tabletId()))
+                    .filter(binding -> isHeldBy(binding.manifest().tabletId(), request.nodeId()))
                     .toList();
             if (!bindings.isEmpty()) {
                 commits.add(new PublishEvent.TransactionCommitted(record.transactionId(), bindings));
             }
             return true;
         });
-        return commits;
+        return new ReadBindingRecords.Page(commits, nextCursor.get());
+    }
+
+    private boolean isHeldBy(TabletId tabletId, NodeId nodeId) {
+        return tablets.findTablet(tabletId)
+                .filter(tablets.getNodeTablets(nodeId)::contains)
+                .isPresent();
     }
 }

@@ -42,8 +42,7 @@ final class HashChain implements StateMachine {
         return state;
     }
 
-    @Override
-    public long getAppliedIndex() {
+    long getAppliedIndex() {
         return state.appliedIndex();
     }
 

@@ -157,6 +157,61 @@ class RestartTest {
         group.commitEntries(1);
     }
 
+    @Test
+    void catchesUpFollowerWhenCheckpointOfLeaderIsCorrupt() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member leader = group.waitForLeader();
+        Member follower = group.listFollowers().getFirst();
+        follower.process.kill();
+        group.commitEntries(5 * SimulatedGroup.CONFIG.snapshotEntryCount());
+        simulation.runFor(Duration.ofSeconds(1));
+        SimulatedDisk disk = leader.process.getDisk();
+        disk.listFiles().stream()
+                .filter(path -> path.startsWith("checkpoints/"))
+                .forEach(path -> disk.flipBit(path, 0));
+
+        follower.restart();
+
+        group.waitUntilCaughtUp(follower);
+        group.commitEntries(1);
+        group.waitUntilCaughtUp(leader);
+    }
+
+    /// An empty disk has no incarnation to exceed, so the witness may ignore the one that it announces. The leader may
+    /// then count the forgotten acknowledgement, and the entry must survive on the witness.
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void losesNoAcknowledgedEntryThatEmptiedMemberOfFiveForgot(long seed) {
+        var seeded = new Simulation(seed);
+        SimulatedNetwork links = seeded.getNetwork();
+        SimulatedGroup group = SimulatedGroup.startGroup(seeded, 5);
+        Member leader = group.waitForLeader();
+        Member emptied = group.listFollowers().getFirst();
+        Member witness = group.listFollowers().getLast();
+        links.partition(List.of(leader.getAddress(), emptied.getAddress()));
+        leader.appendEntry(() -> {});
+        seeded.runFor(Duration.ofMillis(10));
+        links.isolate(leader.getAddress());
+        links.unblockLink(emptied.getAddress(), witness.getAddress());
+        emptied.restartWithEmptyDisk();
+        seeded.runFor(Duration.ofMillis(10));
+        links.unblockLink(leader.getAddress(), witness.getAddress());
+        links.unblockLink(witness.getAddress(), leader.getAddress());
+        seeded.runFor(Duration.ofMillis(400));
+        long commitIndex = group.getCommitIndex();
+
+        leader.process.kill();
+        links.healPartitions();
+        links.isolate(witness.getAddress());
+        assertThat(group.tryCommitEntry(LONG_WAIT))
+                .as("a majority without the entry")
+                .isFalse();
+
+        links.healPartitions();
+        assertThat(group.waitForLeader().getAppliedIndex()).isGreaterThanOrEqualTo(commitIndex);
+        group.commitEntries(1);
+    }
+
     private static void assertUnavailable(Member member, String expectedReason) {
         assertThat(member.log.findUnavailableReason().orElseThrow()).contains(expectedReason);
     }

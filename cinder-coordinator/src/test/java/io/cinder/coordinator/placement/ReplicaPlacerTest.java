@@ -13,6 +13,7 @@ import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +63,7 @@ class ReplicaPlacerTest {
         var nodeId = new NodeId(nodes.size());
         var descriptor = new NodeDescriptor(
                 new NodeIncarnation(nodeId, 1), "node-" + nodeId, new Address("host", 1), 2, rack, state);
-        nodes.add(new NodeRecord(descriptor, List.of(), 0, 0, new NodeSpace(usableBytes, CAPACITY_BYTES)));
+        nodes.add(new NodeRecord(descriptor, new UUID(0, 0), 0, 0, new NodeSpace(usableBytes, CAPACITY_BYTES)));
         return nodeId;
     }
 

@@ -88,17 +88,19 @@ public final class LoadTransaction {
             Function<CommitTransaction, Command<CommitTransaction.Response>> wrapper) {
         long deadlineNanos =
                 context.getScheduler().getNanoTime() + getConfirmationTimeout().toNanos();
-        return sendCommit(fingerprint, counters, wrapper, deadlineNanos).exceptionally(thrown -> {
-            CinderException failure = CinderException.from(thrown);
-            if (failure.getCode() == ErrorCode.TRANSACTION_ABORTED) {
-                throw failure;
-            }
-            // A copy of any commit request sent so far can still be appended.
-            throw new CinderException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "transactionId=%s may or may not have committed: %s".formatted(id, failure.getMessage()),
-                    failure);
-        });
+        return sendCommit(fingerprint, counters, wrapper, deadlineNanos)
+                .whenComplete((_, _) -> context.running().removeTransaction(id))
+                .exceptionally(thrown -> {
+                    CinderException failure = CinderException.from(thrown);
+                    if (failure.getCode() == ErrorCode.TRANSACTION_ABORTED) {
+                        throw failure;
+                    }
+                    // A copy of any commit request sent so far can still be appended.
+                    throw new CinderException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "transactionId=%s may or may not have committed: %s".formatted(id, failure.getMessage()),
+                            failure);
+                });
     }
 
     /// Stops the running writes and closes the transaction in the background. It never undoes a commit.

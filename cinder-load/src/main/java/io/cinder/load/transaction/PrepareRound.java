@@ -178,7 +178,9 @@ final class PrepareRound {
         }
         endCall(destination);
         // Late responses count too, because the median debt needs every replica's segment count.
-        BitSet indexes = confirmationIndexes.isEmpty() ? destination.writeIndexes : recordConfirmations(response);
+        BitSet indexes = confirmationIndexes.isEmpty()
+                ? findStoredIndexes(destination, response)
+                : recordConfirmations(response);
         if (result.isDone()) {
             return;
         }
@@ -187,8 +189,21 @@ final class PrepareRound {
                 .forEach(index ->
                         indexesWithoutMajority.set(index, !hasMajority(index, /* countsRunningCalls= */ false)));
         if (!completeIfSatisfied()) {
-            retryIfAwaited(destination, "it could not obtain all segments");
+            retryIfAwaited(
+                    destination,
+                    response.refusedTabletIds().isEmpty()
+                            ? "it could not obtain all segments"
+                            : "compaction is behind for tabletIds=" + response.refusedTabletIds());
         }
+    }
+
+    private BitSet findStoredIndexes(PrepareDestination destination, Prepare.Response response) {
+        var indexes = new BitSet();
+        destination.writeIndexes.stream()
+                .filter(index ->
+                        !response.refusedTabletIds().contains(tablets.get(index).id()))
+                .forEach(indexes::set);
+        return indexes;
     }
 
     private BitSet recordConfirmations(Prepare.Response response) {

@@ -12,6 +12,7 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
+import io.cinder.protocol.transaction.ReportOpenTransactions;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ record TransactionContext(
         SurplusBudget surplusBudget,
         BacklogDetector backlogDetector,
         DebtThrottle debtThrottle,
+        RunningTransactions running,
         Counter droppedPrepares) {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionContext.class);
 
@@ -68,11 +70,25 @@ record TransactionContext(
 
     /// Retries until the abort is logged. Retries cannot accumulate, because nothing begins without a coordinator.
     void abortTransaction(TransactionId transactionId, String reason) {
+        running.removeTransaction(transactionId);
         Futures.addCallback(sendAbort(transactionId, reason), getScheduler(), _ -> {}, failure -> {
             if (failure.getCode().isRetryable()) {
                 getScheduler().schedule(config.resendInterval(), () -> abortTransaction(transactionId, reason));
             } else {
                 LOG.error("Cannot abort transactionId={}", transactionId, failure);
+            }
+        });
+    }
+
+    /// A failed abort needs no retry, because the leader repeats its report.
+    void abortOrphans(ReportOpenTransactions report) {
+        report.requestNumbers().forEach((transactionId, requestNumber) -> {
+            if (report.loader().equals(node.incarnation()) && running.isOrphan(transactionId, requestNumber)) {
+                Futures.addCallback(
+                        sendAbort(transactionId, "The loader is not running this transaction"),
+                        getScheduler(),
+                        _ -> {},
+                        _ -> {});
             }
         });
     }

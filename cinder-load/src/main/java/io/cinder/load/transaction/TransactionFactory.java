@@ -13,6 +13,7 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.protocol.transaction.ReportOpenTransactions;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
@@ -46,7 +47,9 @@ public final class TransactionFactory {
                 new SurplusBudget(config.maxSurplusBytes()),
                 new BacklogDetector(node.environment().scheduler(), config.resendInterval()),
                 debtThrottle,
+                new RunningTransactions(),
                 droppedPrepares);
+        node.rpc().registerReceiver(ReportOpenTransactions.class, (_, report) -> context.abortOrphans(report));
         this.metadata = node.metadata();
         this.twoPhaseTransactions = new TwoPhaseTransactions(context, this);
     }
@@ -127,11 +130,13 @@ public final class TransactionFactory {
 
     private CompletableFuture<BeginOutcome> sendBegin(TransactionRequest request, TableDescriptor table) {
         BeginTransaction begin = createBegin(request, table.id());
-        return context.callCoordinator(begin).thenCompose(response -> switch (response) {
-            case BeginTransaction.LabelCommitted committed ->
-                CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
-            case BeginTransaction.Started started -> openTransaction(table.id(), request.label(), started);
-        });
+        return context.running()
+                .trackBegin(begin, context.callCoordinator(begin))
+                .thenCompose(response -> switch (response) {
+                    case BeginTransaction.LabelCommitted committed ->
+                        CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
+                    case BeginTransaction.Started started -> openTransaction(table.id(), request.label(), started);
+                });
     }
 
     private CompletableFuture<BeginOutcome> openTransaction(

@@ -64,7 +64,8 @@ final class FakeCoordinator {
                         List.copyOf(nodes.values()),
                         request.tables().stream()
                                 .map(table -> new ReadSnapshot.TableDelta(table.tableId(), 1, null, List.of()))
-                                .toList()));
+                                .toList(),
+                        0));
         addHandler(rpc, ProbeLeader.class, _ -> Empty.INSTANCE);
         addHandler(rpc, BeginTransaction.class, this::beginTransaction);
         addHandler(rpc, CreatePartitions.class, this::createPartitions);

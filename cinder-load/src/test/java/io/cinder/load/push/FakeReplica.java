@@ -11,15 +11,19 @@ import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /// Records the prepares that one node receives. It confirms a part only if it received all of its segments itself.
 final class FakeReplica {
     final List<Prepare> requests = new ArrayList<>();
+    final Set<TabletId> refusedTabletIds = new LinkedHashSet<>();
     NodeIncarnation incarnation;
+
     /// Responses wait for this, as for an fsync.
     CompletableFuture<Empty> sync = CompletableFuture.completedFuture(Empty.INSTANCE);
     /// Runs before a request reads [#sync].
@@ -41,6 +45,9 @@ final class FakeReplica {
         requests.add(request);
         onRequest.run();
         for (Prepare.PendingSegment segment : request.segments()) {
+            if (refusedTabletIds.contains(segment.tabletId())) {
+                continue;
+            }
             segments.computeIfAbsent(new PartId(request.transactionId(), segment.tabletId()), _ -> new TreeMap<>())
                     .put(segment.segmentIndex(), new EncodedSegment(0, 0, segment.rowCount(), segment.bytes()));
         }
@@ -52,7 +59,8 @@ final class FakeReplica {
                                         .size()
                                 == manifest.segmentCount())
                         .map(manifest -> new Prepare.ConfirmedTablet(manifest.tabletId(), 1))
-                        .toList());
+                        .toList(),
+                refusedTabletIds);
         return sync.thenApply(_ -> response);
     }
 }

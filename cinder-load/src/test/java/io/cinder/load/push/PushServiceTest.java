@@ -234,6 +234,23 @@ class PushServiceTest {
         assertThat(pushes).map(this::awaitOutcome).containsOnly("DUPLICATE");
     }
 
+    @Test
+    void repeatsSegmentsThatTwoReplicasRefusedAtTheirSegmentLimit() {
+        for (FakeReplica replica : replicas.subList(0, 2)) {
+            replica.onRequest = () -> {
+                replica.refusedTabletIds.clear();
+                if (replica.requests.size() == 1) {
+                    replica.refusedTabletIds.add(
+                            replica.requests.getFirst().segments().getFirst().tabletId());
+                }
+            };
+        }
+        processes.get(2).kill();
+
+        assertThat(awaitOutcome(startPush(3, "label", LARGE_BODY))).isEqualTo("LOADED");
+        assertCommittedOnMajority("label", LARGE_ROW_COUNT);
+    }
+
     private List<CompletableFuture<PushReport>> startSlowAttempts(CompletableFuture<Empty> sync, int attemptCount) {
         replicas.forEach(replica -> replica.sync = sync);
         List<CompletableFuture<PushReport>> pushes = new ArrayList<>();

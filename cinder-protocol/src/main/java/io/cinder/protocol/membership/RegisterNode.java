@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param startNonce random per process start; a repeat returns the same incarnation
 /// @param knownCluster the identity on the node's disk, or null for an empty disk
+/// @param replacedIncarnationNumber from [GetIncarnationNumber]. If that is no longer the newest, the command fails
+///     with `STALE_INCARNATION`, so that a delayed request of an ended process cannot fence the running one.
 @TypeId(130)
 public record RegisterNode(
         UUID startNonce,
@@ -17,7 +19,8 @@ public record RegisterNode(
         String name,
         Address address,
         int httpPort,
-        String rack)
+        String rack,
+        long replacedIncarnationNumber)
         implements Command<RegisterNode.Response> {
     public record Response(ClusterIdentity cluster, NodeIncarnation incarnation) {}
 }

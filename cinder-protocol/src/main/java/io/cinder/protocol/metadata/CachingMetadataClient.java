@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps a [MetadataCache] current with delta reads. The event loop owns all state; other threads read the cache.
 ///
@@ -31,11 +32,17 @@ public final class CachingMetadataClient implements MetadataClient {
     private final CoordinatorClient coordinator;
     private final List<Caller> waitingCallers = new ArrayList<>();
     private boolean readInFlight;
+    private @Nullable Integer requiredEpoch;
     private volatile MetadataCache cache = MetadataCache.EMPTY;
 
     public CachingMetadataClient(Scheduler scheduler, CoordinatorClient coordinator) {
         this.scheduler = scheduler;
         this.coordinator = coordinator;
+    }
+
+    /// Makes snapshots of any other cluster epoch fail, because its version numbers name other rows.
+    public void requireEpoch(int epoch) {
+        requiredEpoch = epoch;
     }
 
     @Override
@@ -93,7 +100,7 @@ public final class CachingMetadataClient implements MetadataClient {
                 .orElseThrow();
         MetadataCache base = cache;
         Futures.addCallback(
-                coordinator.call(base.createRequest(tableIds), timeout),
+                coordinator.call(base.createRequest(tableIds), timeout).thenApply(this::checkEpoch),
                 scheduler,
                 response -> {
                     cache = base.applyResponse(response);
@@ -108,5 +115,15 @@ public final class CachingMetadataClient implements MetadataClient {
             completion.accept(caller);
         }
         sendNextRead();
+    }
+
+    private ReadSnapshot.Response checkEpoch(ReadSnapshot.Response response) {
+        if (requiredEpoch != null && response.epoch() != requiredEpoch) {
+            throw new CinderException(
+                    ErrorCode.STALE_INCARNATION,
+                    "This node registered in epoch=%d, but the coordinators are in epoch=%d"
+                            .formatted(requiredEpoch, response.epoch()));
+        }
+        return response;
     }
 }

@@ -24,7 +24,8 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
             @Nullable Catalog catalog,
             long nodesVersion,
             List<NodeDescriptor> changedNodes,
-            List<TableDelta> tables) {}
+            List<TableDelta> tables,
+            int epoch) {}
 
     /// @param remainingPartitionIds every current partition; null if none was removed since the caller's copy
     public record TableDelta(

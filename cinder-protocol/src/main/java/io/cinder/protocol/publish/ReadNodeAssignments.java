@@ -17,10 +17,12 @@ public record ReadNodeAssignments(NodeId nodeId, int dataEpoch)
     /// @param retainedCommits the binding records of the node's tablets that the coordinator still keeps
     /// @param sharedVersions for each tablet that survived the recovery which ended `dataEpoch`, its version then.
     ///     The node discards its later versions, whose numbers are assigned again. Empty if `dataEpoch` is current.
+    /// @param nextCursor continues `retainedCommits` with [ReadBindingRecords], unless it is 0
     public record Response(
             long logIndex,
             List<TableDescriptor> tables,
             List<ReplicaAssignment> assignments,
             List<PublishEvent.TransactionCommitted> retainedCommits,
-            Map<TabletId, Long> sharedVersions) {}
+            Map<TabletId, Long> sharedVersions,
+            long nextCursor) {}
 }

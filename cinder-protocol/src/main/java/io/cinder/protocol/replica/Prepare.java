@@ -10,6 +10,7 @@ import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transport.TrafficClass;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 
 /// Stores one load's segments for all tablets of one node as pending data. The response follows the fsync.
 ///
@@ -25,7 +26,9 @@ public record Prepare(TransactionId transactionId, List<PendingSegment> segments
     public record Confirmation(TabletManifest manifest, List<NodeId> sourceNodeIds) {}
 
     /// @param confirmedTablets the confirmations whose part is whole and durable on this node
-    public record Response(NodeIncarnation incarnation, List<ConfirmedTablet> confirmedTablets) {}
+    /// @param refusedTabletIds the replicas at their segment limit, whose segments were not stored
+    public record Response(
+            NodeIncarnation incarnation, List<ConfirmedTablet> confirmedTablets, Set<TabletId> refusedTabletIds) {}
 
     /// @param segmentCount the segments of the whole replica, which is its compaction debt
     public record ConfirmedTablet(TabletId tabletId, int segmentCount) {}

@@ -2,7 +2,6 @@ package io.cinder.query.scan;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.plan.PlanNode;
@@ -65,7 +64,7 @@ final class TabletScanOperator implements Operator {
         try {
             return cursor.readBatch();
         } catch (CinderException failure) {
-            if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+            if (TabletSnapshot.isDamage(failure)) {
                 snapshot.reportCorruption(selection);
             }
             throw failure;

@@ -5,6 +5,7 @@ import io.cinder.coordinator.consensus.ConsensusConfig;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.pipeline.PipelineConfig;
+import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.storage.StorageConfig;
 import io.cinder.storage.compaction.CompactionConfig;
@@ -26,6 +27,7 @@ record ClusterSettings(
         StorageConfig storage,
         LoadConfig load,
         FileTaskConfig fileTasks,
+        RoutingConfig routing,
         ScanConfig scan) {
 
     static ClusterSettings drawSettings(RandomGenerator random) {
@@ -41,6 +43,7 @@ record ClusterSettings(
                         /* slotCount= */ random.nextInt(1, 4),
                         /* chunkBytes= */ 64 << random.nextInt(4),
                         /* bufferBytes= */ 256 << random.nextInt(6)),
+                RoutingConfig.DEFAULT.withResultLimits(random.nextBoolean() ? 4 << 10 : 16 << 20, 64 << 20),
                 new ScanConfig(
                         random.nextInt(32 << 10),
                         random.nextBoolean() ? 1 << 10 : 1 << 20,

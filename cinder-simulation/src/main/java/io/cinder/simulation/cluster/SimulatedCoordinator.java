@@ -11,10 +11,13 @@ import io.cinder.coordinator.consensus.RaftReplicatedLog;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,18 @@ public final class SimulatedCoordinator extends SimulatedServer {
             });
         }
         return hasher.hash();
+    }
+
+    /// Makes a leader transfer its leadership, as it does after SIGTERM.
+    public void transferLeadership() {
+        Scheduler scheduler = getProcess().getEnvironment().scheduler();
+        scheduler.execute(() ->
+                Futures.addCallback(requireNonNull(services).log().stop(), scheduler, _ -> {}, this::exitProcess));
+    }
+
+    @Override
+    List<String> getIdentityPaths() {
+        return List.of("member-0", "member-1");
     }
 
     @Override

@@ -16,7 +16,6 @@ import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transport.Address;
 import io.cinder.query.operator.QueryMemoryPool;
-import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.scan.ScanService;
 import io.cinder.storage.NodeRegistration;
@@ -89,6 +88,11 @@ public final class SimulatedNode extends SimulatedServer {
     }
 
     @Override
+    List<String> getIdentityPaths() {
+        return List.of("identity", "identity.mirror");
+    }
+
+    @Override
     void startServices() {
         SimulatedProcess process = getProcess();
         Environment environment = process.getEnvironment();
@@ -130,7 +134,7 @@ public final class SimulatedNode extends SimulatedServer {
                 context.clusterEpoch(),
                 context.rpc(),
                 context.metadata()::findCachedNode,
-                RoutingConfig.DEFAULT,
+                settings.routing(),
                 memoryPool,
                 registry);
         exitWhenTerminated(storage.getTermination());

@@ -1,11 +1,11 @@
 package io.cinder.simulation.cluster;
 
-import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.testkit.SimulatedProcess;
-import java.io.IOException;
-import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
 /// A coordinator or a node, whose services are built anew at each start of its process.
 public abstract sealed class SimulatedServer permits SimulatedCoordinator, SimulatedNode {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedServer.class);
-    private static final Duration SUPERVISOR_DELAY = Duration.ofMillis(500);
 
     private final SimulatedProcess process;
+    private final Set<String> flippedPaths = new HashSet<>();
 
     SimulatedServer(SimulatedProcess process) {
         this.process = process;
@@ -37,6 +37,13 @@ public abstract sealed class SimulatedServer permits SimulatedCoordinator, Simul
         }
     }
 
+    public final void flipRandomBit() {
+        process.getDisk().flipRandomBit(_ -> true).ifPresent(path -> {
+            LOG.info("Flipped a bit of path={} on {}", path, this);
+            flippedPaths.add(path);
+        });
+    }
+
     @Override
     public final String toString() {
         return process.getName();
@@ -44,18 +51,21 @@ public abstract sealed class SimulatedServer permits SimulatedCoordinator, Simul
 
     abstract void startServices();
 
+    /// Returns the two copies of the file that tells whose disk this is.
+    abstract List<String> getIdentityPaths();
+
     final void exitWhenTerminated(CompletableFuture<CinderException> termination) {
         Futures.addCallback(termination, process.getEnvironment().scheduler(), this::exitProcess, this::exitProcess);
     }
 
-    /// Ends the process as a server does after a fatal error, and starts it again as a supervisor would.
+    /// Only the loss of both copies of its identity may end a process. Its operator then empties the disk, as told.
     final void exitProcess(CinderException cause) {
-        if (!cause.getCode().isRetryable() && !(Throwables.getRootCause(cause) instanceof IOException)) {
+        if (!flippedPaths.containsAll(getIdentityPaths()) || !cause.getMessage().contains("empty")) {
             throw new AssertionError(
                     "%s exited with code=%s: %s".formatted(this, cause.getCode(), cause.getMessage()), cause);
         }
-        LOG.warn("{} exits: {}", this, cause.getMessage());
-        process.restart();
-        process.getEnvironment().scheduler().schedule(SUPERVISOR_DELAY, this::startServices);
+        LOG.warn("{} exits, and restarts with an empty disk: {}", this, cause.getMessage());
+        process.getDisk().wipe();
+        restart();
     }
 }

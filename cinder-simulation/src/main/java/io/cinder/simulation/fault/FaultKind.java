@@ -22,7 +22,13 @@ enum FaultKind {
     FULL_DISK,
     DISK_ERRORS,
     BIT_FLIP,
-    CLOCK_JUMP,
     /// A node is emptied, and rebalancing fills it again after the cancellation, as it does an added node.
-    DECOMMISSION
+    DECOMMISSION,
+
+    /// The segment log hangs, alone or with all background work, while heartbeats continue.
+    STALLED_DISK,
+    CLOCK_JUMP,
+    LEADERSHIP_TRANSFER,
+    /// A coordinator is dropped from the group, and added again.
+    MEMBER_CHANGE
 }

@@ -1,6 +1,7 @@
 package io.cinder.simulation.fault;
 
 import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.SetNodeMembership;
 import io.cinder.protocol.transport.Address;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.DoubleConsumer;
@@ -35,15 +35,13 @@ public final class FaultSchedule {
     /// Long enough for a node to be declared dead and to have its replicas replaced.
     private static final int MAX_FAULT_MILLIS = 8000;
 
-    /// Bit flips spare these, because a process that has lost both copies of its identity waits for an operator.
-    private static final Set<String> SECOND_IDENTITY_COPIES = Set.of("identity.mirror", "member-1");
-
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final List<FaultKind> enabledKinds;
     private final int maxIntervalMillis;
+    private final MemberChanges memberChanges;
     private final SimulatedNode unreliableNode;
     private final List<SimulatedServer> unreliableServers;
     private final List<Runnable> pendingRecoveries = new ArrayList<>();
@@ -59,6 +57,7 @@ public final class FaultSchedule {
         Collections.shuffle(kinds, random);
         enabledKinds = kinds.subList(0, random.nextInt(2, kinds.size() + 1));
         maxIntervalMillis = random.nextInt(1500, 6000);
+        memberChanges = new MemberChanges(cluster);
         unreliableNode = cluster.drawElement(cluster.getNodes());
         unreliableServers = List.of(unreliableNode, cluster.drawElement(cluster.getCoordinators()));
     }
@@ -66,6 +65,10 @@ public final class FaultSchedule {
     /// Returns the node whose disk may lose data. Every committed row has a copy on another node.
     public SimulatedNode getUnreliableNode() {
         return unreliableNode;
+    }
+
+    public MemberChanges getMemberChanges() {
+        return memberChanges;
     }
 
     public int getFaultCount() {
@@ -145,7 +148,11 @@ public final class FaultSchedule {
             }
             case FULL_DISK -> fillDisk(process.getDisk());
             case DISK_ERRORS -> raiseProbability(process.getDisk()::setErrorProbability, 0.3);
-            case BIT_FLIP -> () -> flipBit(process);
+            case BIT_FLIP -> server::flipRandomBit;
+            case STALLED_DISK -> stallDisk(process);
+            case LEADERSHIP_TRANSFER ->
+                () -> cluster.getCoordinators().forEach(SimulatedCoordinator::transferLeadership);
+            case MEMBER_CHANGE -> memberChanges.dropMember();
             case CLOCK_JUMP -> () -> process.jumpWallClock(Duration.ofHours(random.nextInt(-10_000, 10_000)));
         };
     }
@@ -261,11 +268,10 @@ public final class FaultSchedule {
         };
     }
 
-    private static void flipBit(SimulatedProcess process) {
-
-        Optional<String> path =
-                process.getDisk().flipRandomBit(candidate -> !SECOND_IDENTITY_COPIES.contains(candidate));
-        LOG.info("Flipped a bit of path={} on {}", path.orElse(null), process);
+    private Runnable stallDisk(SimulatedProcess process) {
+        process.stallWorkers(
+                random.nextBoolean() ? Set.of(WorkClass.LOG_IO) : Set.of(WorkClass.LOG_IO, WorkClass.BACKGROUND));
+        return process::resumeWorkers;
     }
 
     private Runnable fillDisk(SimulatedDisk disk) {

@@ -111,7 +111,8 @@ final class FileLoadClient {
             this.payload = payload;
             this.plan = FileLoadPlan.create(
                     cluster.getFileStore(),
-                    List.of(new FileLoadPlan.DataDescription(List.of(directory), Map.of())),
+                    List.of(new FileLoadPlan.DataDescription(
+                            List.of(directory), Map.of("columns", Payload.COLUMN_NAMES))),
                     table.definition(),
                     "append");
         }

@@ -8,6 +8,7 @@ import io.cinder.core.schema.DataType;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /// The body of a push. Every value follows from the payload's ID and the row's index, so a reader can verify it.
 ///
@@ -19,6 +20,9 @@ record Payload(long id, int rowCount) {
             new Column(1, "row_index", DataType.BIGINT, false),
             new Column(2, "sold_on", DataType.DATE, false),
             new Column(3, "sku", DataType.ofVarchar(16), false));
+
+    /// Loads name their columns, so that they stay valid when another is added.
+    static final String COLUMN_NAMES = COLUMNS.stream().map(Column::name).collect(Collectors.joining(","));
 
     record Row(long payloadId, int rowIndex, LocalDate soldOn, String sku) {
         static Row decodeRow(IntFunction<ColumnVector> columns, int index) {

@@ -3,7 +3,6 @@ package io.cinder.simulation.workload;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
@@ -48,7 +47,7 @@ final class ReplicaScan {
                     IntStream.range(0, selection.segment().getRowGroupCount())
                             .forEach(rowGroupIndex -> readRowGroup(selection, rowGroupIndex, rows));
                 } catch (CinderException failure) {
-                    if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                    if (TabletSnapshot.isDamage(failure)) {
                         snapshot.reportCorruption(selection);
                     }
                     throw failure;

@@ -1,7 +1,8 @@
 package io.cinder.simulation.workload;
 
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
@@ -21,26 +22,42 @@ final class RoutedScan {
 
     /// Runs on the event loop of the query's node.
     static CompletableFuture<List<Payload.Row>> scanTable(SimulatedNode.Services node, TableSnapshot table) {
-        var plan = new PlanNode.TabletScan(Payload.COLUMNS, List.of());
+        TableSchema schema = table.descriptor().getSchema();
+        var plan = new PlanNode.TabletScan(schema.columns(), List.of());
         DistributedScan scan = node.router().startScan(plan, TabletSelector.selectTablets(table, plan, null), TIMEOUT);
-        return readPages(scan, table.descriptor().getSchema().getColumnTypes(), new ArrayList<>())
-                .whenComplete((_, _) -> scan.close());
+        return readPages(scan, schema, new ArrayList<>()).whenComplete((_, _) -> scan.close());
     }
 
     private static CompletableFuture<List<Payload.Row>> readPages(
-            DistributedScan scan, List<DataType> types, List<Payload.Row> rows) {
+            DistributedScan scan, TableSchema schema, List<Payload.Row> rows) {
         return scan.readPage().thenCompose(page -> {
             if (page.isEmpty()) {
                 return CompletableFuture.completedFuture(rows);
             }
-            page.get().forEach(encodedBatch -> addRows(BatchCodec.decodeBatch(encodedBatch, types), rows));
-            return readPages(scan, types, rows);
+            page.get()
+                    .forEach(encodedBatch ->
+                            addRows(BatchCodec.decodeBatch(encodedBatch, schema.getColumnTypes()), schema, rows));
+            return readPages(scan, schema, rows);
         });
     }
 
-    private static void addRows(ColumnBatch batch, List<Payload.Row> rows) {
+    private static void addRows(ColumnBatch batch, TableSchema schema, List<Payload.Row> rows) {
         for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
             rows.add(Payload.Row.decodeRow(batch::getVector, rowIndex));
+            for (int columnIndex = Payload.COLUMNS.size();
+                    columnIndex < schema.columns().size();
+                    columnIndex++) {
+                checkDefault(
+                        schema.columns().get(columnIndex),
+                        String.valueOf(batch.getVector(columnIndex).getObject(rowIndex)));
+            }
+        }
+    }
+
+    private static void checkDefault(Column column, String value) {
+        if (!value.equals(column.defaultValue())) {
+            throw new PromiseViolation(
+                    PromiseViolation.Promise.EXACT, "Read value=%s from %s".formatted(value, column));
         }
     }
 }

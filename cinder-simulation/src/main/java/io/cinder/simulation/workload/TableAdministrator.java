@@ -3,10 +3,13 @@ package io.cinder.simulation.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.TableId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.ddl.DdlCommand;
@@ -19,15 +22,17 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
-/// Issues the DDL of a run. One table is never altered, so that its checks are exact. The other is truncated, loses
+/// Issues the DDL of a run. One table never loses rows, so that its checks are exact. The other is truncated, loses
 /// partitions, and is replaced by a new one, always with `FORCE`.
 final class TableAdministrator {
     static final int REPLICA_COUNT = 3;
@@ -40,6 +45,7 @@ final class TableAdministrator {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final List<Table> tables = new ArrayList<>();
+    private final Set<TableId> tableIdsWithAddedColumn = new HashSet<>();
     private int createdTableCount;
 
     TableAdministrator(SimulatedCluster cluster) {
@@ -64,6 +70,23 @@ final class TableAdministrator {
     }
 
     CompletableFuture<?> runRandomStatement() {
+        return alterColumns(cluster.drawElement(tables)).thenCompose(_ -> removeRandomRows());
+    }
+
+    /// Adds or drops a column. Each addition has another default, which exposes the values of a dropped one.
+    private CompletableFuture<?> alterColumns(Table table) {
+        AlterColumns.Change change;
+        if (tableIdsWithAddedColumn.remove(table.id())) {
+            change = new AlterColumns.Drop("added");
+        } else {
+            tableIdsWithAddedColumn.add(table.id());
+            change = new AlterColumns.Add(
+                    new Column(0, "added", DataType.BIGINT, false, String.valueOf(random.nextLong())), null);
+        }
+        return call(new AlterColumns(createRequestId(), table.id(), List.of(change)));
+    }
+
+    private CompletableFuture<?> removeRandomRows() {
         Table table = tables.getLast();
         String name = table.model().getName();
         int choice = random.nextInt(4);

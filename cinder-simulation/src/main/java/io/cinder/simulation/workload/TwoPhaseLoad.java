@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
 /// never sends the rows again, so the commit must succeed whatever happens to the cluster.
 final class TwoPhaseLoad {
     private static final Logger LOG = LoggerFactory.getLogger(TwoPhaseLoad.class);
-    private static final PushOptions OPTIONS = PushOptions.parse(Map.of("timeout", "8"), InputDialect.NATIVE);
+    private static final PushOptions OPTIONS =
+            PushOptions.parse(Map.of("timeout", "8", "columns", Payload.COLUMN_NAMES), InputDialect.NATIVE);
     private static final String USER_NAME = "sink";
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_COMMIT_DELAY_MILLIS = 10_000;
@@ -123,11 +124,14 @@ final class TwoPhaseLoad {
                 });
     }
 
+    /// Aborts by ID, because an abort by label that timed out could still reach the label's next attempt.
     private void abortLabel() {
+        var label = new TransactionSelector.ByLabel(payload.getLabel());
         Futures.addCallback(
-                runStep(
-                        new TransactionSelector.ByLabel(payload.getLabel()),
-                        (steps, status) -> steps.rollBackTransaction(status, USER_NAME)),
+                callNode(services -> getTransactions(services).readStatus(Workload.DATABASE, label))
+                        .thenCompose(attempt -> runStep(
+                                new TransactionSelector.ById(attempt.id()),
+                                (steps, status) -> steps.rollBackTransaction(status, USER_NAME))),
                 scheduler,
                 status -> {
                     requireTrueAnswer(status.state() == LabelState.ABORTED, status);

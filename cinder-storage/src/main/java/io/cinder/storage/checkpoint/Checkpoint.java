@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 /// @param epoch the cluster epoch to which the versions belong
 /// @param nextFileNumber exceeds the number of every file that this checkpoint refers to
 /// @param logPosition the segment log continues here
+/// @param lastOrphanedFileNumber the files through this number are [OrphanedFiles]
 record Checkpoint(
         int epoch,
         long nextFileNumber,
         LogPosition logPosition,
         List<ReplicaEntry> replicas,
-        List<PendingEntry> pendingSegments) {
+        List<PendingEntry> pendingSegments,
+        long lastOrphanedFileNumber) {
     private static final RecordCodec<Checkpoint> CODEC = RecordCodec.of(Checkpoint.class);
 
     static MirroredFile<Checkpoint> getFile(Disk disk) {

@@ -6,6 +6,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.storage.file.DataFile;
+import io.cinder.storage.file.DiskRetries;
 import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.replica.LocalStorage;
@@ -33,10 +34,12 @@ public final class Checkpointer {
     private final Duration interval;
     private final LongSupplier appliedIndex;
     private final MirroredFile<Checkpoint> file;
+    private final OrphanedFiles orphanedFiles;
     private DurableState durableState = new DurableState(0, Map.of());
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
     private long durableChangeCount = -1;
     private long nextCheckpointNanos;
+    private long checkpointedRepairedBytes;
 
     /// @param appliedIndex supplies the log index through which publish events are applied
     public Checkpointer(LocalStorage storage, int epoch, Duration interval, LongSupplier appliedIndex) {
@@ -44,24 +47,33 @@ public final class Checkpointer {
         this.epoch = epoch;
         this.interval = interval;
         this.appliedIndex = appliedIndex;
+        this.orphanedFiles = new OrphanedFiles(storage);
         this.file = Checkpoint.getFile(storage.environment().disk());
         this.nextCheckpointNanos = storage.getScheduler().getNanoTime();
     }
 
     /// Restores the state on the disk, and returns the cluster epoch of its versions.
     public CompletableFuture<Integer> recoverState() {
-        return storage.environment()
-                .workers()
-                .submit(WorkClass.BACKGROUND, () -> StorageRecovery.readDisk(storage, file, epoch))
-                .thenApply(StorageRecovery::restoreState);
+        return DiskRetries.submitTask(
+                        storage.environment(),
+                        "recover the data directory",
+                        () -> StorageRecovery.readDisk(storage, file, epoch))
+                .thenApply(recovery -> recovery.restoreState(orphanedFiles));
     }
 
     public DurableState getDurableState() {
         return durableState;
     }
 
-    public void writeCheckpointIfDue() {
-        if (runningCheckpoint.isDone() && storage.getScheduler().getNanoTime() - nextCheckpointNanos >= 0) {
+    /// Skips the interval after a repair, because a move or a rolling restart waits until its result is durable.
+    ///
+    /// @param repairedBytes the total so far
+    public void writeCheckpointIfDue(long repairedBytes) {
+        long dueNanos = repairedBytes == checkpointedRepairedBytes
+                ? nextCheckpointNanos
+                : nextCheckpointNanos - interval.toNanos();
+        if (runningCheckpoint.isDone() && storage.getScheduler().getNanoTime() - dueNanos >= 0) {
+            checkpointedRepairedBytes = repairedBytes;
             runningCheckpoint = startCheckpoint();
         }
     }
@@ -89,6 +101,7 @@ public final class Checkpointer {
     }
 
     private CompletableFuture<Void> startCheckpoint() {
+        orphanedFiles.releaseFilesIfReplaced();
         long changeCount = countChanges();
         DurableState state = captureDurableState();
         List<DataFile> unusedFiles = storage.directory().getFiles().stream()
@@ -153,7 +166,8 @@ public final class Checkpointer {
                 storage.directory().getNextFileNumber(),
                 storage.log().getPosition(),
                 replicas,
-                Lists.transform(storage.pending().listSegments(), Checkpoint.PendingEntry::of));
+                Lists.transform(storage.pending().listSegments(), Checkpoint.PendingEntry::of),
+                orphanedFiles.getLastFileNumber());
     }
 
     private CompletableFuture<Void> releaseFiles(List<DataFile> unusedFiles) {

@@ -12,6 +12,7 @@ import io.cinder.storage.segment.VersionSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +35,21 @@ final class StorageRecovery {
     /// @param currentEpoch the epoch of a disk without a checkpoint, which holds no versions
     static StorageRecovery readDisk(LocalStorage storage, MirroredFile<Checkpoint> file, int currentEpoch)
             throws IOException {
-        Checkpoint checkpoint = file.recoverRecord()
-                .orElseGet(() -> new Checkpoint(currentEpoch, 1, LogPosition.atStartOf(0), List.of(), List.of()));
-        storage.directory().open(checkpoint.nextFileNumber());
+        Optional<Checkpoint> recovered = file.recoverRecord();
+        if (recovered.isEmpty()) {
+            file.renameDamagedCopies();
+        }
+        storage.directory().open(recovered.map(Checkpoint::nextFileNumber).orElse(1L));
+        long nextFileNumber = storage.directory().getNextFileNumber();
+        Checkpoint checkpoint = recovered.orElseGet(() -> new Checkpoint(
+                currentEpoch, nextFileNumber, LogPosition.atStartOf(0), List.of(), List.of(), nextFileNumber - 1));
         return new StorageRecovery(
                 storage, checkpoint, SegmentLog.recoverSegments(storage.directory(), checkpoint.logPosition()));
     }
 
     /// Fills the stores on the event loop, and returns the epoch of their versions.
-    int restoreState() {
+    int restoreState(OrphanedFiles orphanedFiles) {
+        orphanedFiles.retainFilesThrough(checkpoint.lastOrphanedFileNumber());
         for (Checkpoint.ReplicaEntry entry : checkpoint.replicas()) {
             Replica replica = storage.replicas().getOrCreateReplica(entry.tabletId(), entry.tableId());
             entry.rowsets().forEach(rowset -> restoreRowset(replica, rowset));

@@ -96,7 +96,7 @@ public final class FileReclaimer {
                     relocations.add(new Relocation(
                             rowset.getSegments(),
                             copies -> replaceRowset(replica, rowset, copies),
-                            () -> storage.replicas().maskCorruptRowset(replica, rowset)));
+                            failure -> storage.handleReadFailure("relocate", replica, List.of(rowset), failure)));
                 }
             }
         }
@@ -105,10 +105,19 @@ public final class FileReclaimer {
                 relocations.add(new Relocation(
                         List.of(segment.stored()),
                         copies -> storage.pending().relocateSegment(segment, copies.getFirst()),
-                        () -> storage.pending().removeCorruptSegment(segment)));
+                        failure -> handleUnreadableSegment(segment, failure)));
             }
         }
         return relocations;
+    }
+
+    /// A read error may be transient, so only missing bytes remove a segment that may have been acknowledged.
+    private void handleUnreadableSegment(LoggedSegment segment, CinderException failure) {
+        if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+            storage.pending().removeCorruptSegment(segment);
+        } else {
+            storage.diskMonitor().reportFailure("relocate part=" + segment.part(), failure);
+        }
     }
 
     private static boolean usesAnyFile(Rowset rowset, Set<DataFile> files) {
@@ -139,12 +148,8 @@ public final class FileReclaimer {
                 }
                 completions.add(() -> relocation.onCopied().accept(copies));
             } catch (CinderException failure) {
-                if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
-                    throw failure;
-                }
-                // The writer may hold part of the segment, so the next pass continues with a new one.
-                completions.add(relocation.onMissing());
-                break;
+                writer.discardSegment();
+                completions.add(() -> relocation.onReadFailure().accept(failure));
             }
         }
         return completions;
@@ -152,5 +157,7 @@ public final class FileReclaimer {
 
     /// The segments of one rowset, or one pending segment.
     private record Relocation(
-            List<StoredSegment> segments, Consumer<List<StoredSegment>> onCopied, Runnable onMissing) {}
+            List<StoredSegment> segments,
+            Consumer<List<StoredSegment>> onCopied,
+            Consumer<CinderException> onReadFailure) {}
 }

@@ -66,6 +66,16 @@ public final class MirroredFile<T> {
         return Optional.of(codec.decode(newest.recordBytes()));
     }
 
+    /// Keeps the copies, of which none is intact, from being overwritten. An operator may be able to repair one.
+    public void renameDamagedCopies() throws IOException {
+        for (String path : paths) {
+            if (disk.exists(path)) {
+                disk.renameFile(path, path + ".damaged");
+                disk.syncDirectory("");
+            }
+        }
+    }
+
     /// Replaces the record durably. After a failure, recovery returns either this record or an earlier one.
     public void writeRecord(T value) throws IOException {
         generation++;

@@ -59,6 +59,12 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
         return segment;
     }
 
+    /// Abandons the current segment. The next write starts another.
+    public void discardSegment() {
+        buffer.clear();
+        dedicatedFile = null;
+    }
+
     /// Writes the bytes of `source` as one segment.
     public StoredSegment copySegment(StoredSegment source) throws IOException {
         for (long offset = 0; offset < source.sizeBytes(); offset += COPY_BUFFER_BYTES) {

@@ -1,5 +1,7 @@
 package io.cinder.storage.publish;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.publish.PublishEvent;
@@ -35,6 +37,23 @@ final class PublishApplier implements PublishSubscriber.Applier {
             }
             case PublishEvent.ReplicasRemoved removed -> replicas.removeReplicas(removed.tabletIds());
             case PublishEvent.TableAltered altered -> replicas.updateTable(altered.table());
+        }
+    }
+
+    /// The coordinators would assign a forgotten version again, and this node would answer with its old rows.
+    @Override
+    public void checkRecoveredVersions(ReadNodeAssignments.Response response) {
+        for (ReplicaAssignment assignment : response.assignments()) {
+            Replica replica = replicas.findReplica(assignment.tabletId());
+            if (replica != null
+                    && replica.getPublishedVersion() > assignment.version()
+                    && !response.sharedVersions().containsKey(assignment.tabletId())) {
+                throw new CinderException(
+                        ErrorCode.IDENTITY_MISMATCH,
+                        ("This node holds version=%d of tabletId=%s, but the coordinators have only version=%d. "
+                                        + "Restore their newest data directories, or see 'cinder coordinator recover --help'")
+                                .formatted(replica.getPublishedVersion(), assignment.tabletId(), assignment.version()));
+            }
         }
     }
 

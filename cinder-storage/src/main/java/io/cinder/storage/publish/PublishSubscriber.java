@@ -8,6 +8,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.transport.Address;
 import io.cinder.storage.replica.LocalStorage;
@@ -69,6 +70,9 @@ public final class PublishSubscriber {
 
     /// Receives the node's assignments, and then its events in log order.
     public interface Applier {
+        /// Throws `CinderException` if the first assignments lack versions that the node has recovered.
+        default void checkRecoveredVersions(ReadNodeAssignments.Response assignments) {}
+
         void applyAssignments(ReadNodeAssignments.Response assignments);
 
         void applyEvent(PublishEvent event);
@@ -140,16 +144,45 @@ public final class PublishSubscriber {
         addPhaseCallback(
                 context.coordinator().call(request, ASSIGNMENTS_TIMEOUT),
                 response -> {
+                    if (!firstSynchronization.isDone()) {
+                        try {
+                            applier.checkRecoveredVersions(response);
+                        } catch (CinderException failure) {
+                            stop();
+                            firstSynchronization.completeExceptionally(failure);
+                            return;
+                        }
+                    }
                     applier.applyAssignments(response);
-                    appliedIndex = response.logIndex();
                     dataEpoch = context.clusterEpoch();
-                    startRound();
-                    firstSynchronization.complete(null);
+                    readBindingRecords(response.nextCursor(), response.logIndex());
                 },
-                failure -> {
-                    LOG.warn("Cannot read the assignments of nodeId={}: {}", request.nodeId(), failure.getMessage());
-                    timer = scheduler.schedule(RETRY_DELAY, this::readAssignments);
-                });
+                this::retrySynchronization);
+    }
+
+    private void readBindingRecords(long cursor, long logIndex) {
+        if (cursor == 0) {
+            appliedIndex = logIndex;
+            startRound();
+            firstSynchronization.complete(null);
+            return;
+        }
+        var request = new ReadBindingRecords(context.incarnation().nodeId(), cursor, logIndex);
+        addPhaseCallback(
+                context.coordinator().call(request, ASSIGNMENTS_TIMEOUT),
+                page -> {
+                    page.commits().forEach(applier::applyEvent);
+                    readBindingRecords(page.nextCursor(), logIndex);
+                },
+                this::retrySynchronization);
+    }
+
+    private void retrySynchronization(CinderException failure) {
+        LOG.warn(
+                "Cannot read the assignments of nodeId={}: {}",
+                context.incarnation().nodeId(),
+                failure.getMessage());
+        timer = scheduler.schedule(RETRY_DELAY, this::readAssignments);
     }
 
     private void startRound() {

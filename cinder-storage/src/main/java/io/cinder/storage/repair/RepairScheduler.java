@@ -1,7 +1,6 @@
 package io.cinder.storage.repair;
 
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
@@ -10,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +52,11 @@ public final class RepairScheduler {
 
     /// Queues the replicas that have new gaps, and starts the repairs whose delay has passed.
     public void startDueRepairs() {
-        long dueNanos = storage.getScheduler().getNanoTime() + config.delay().toNanos();
+        long nowNanos = storage.getScheduler().getNanoTime();
         for (Replica replica : storage.replicas().getReplicasWithGaps()) {
+            // No segments are in flight for the versions from before a replica's assignment.
+            long dueNanos =
+                    replica.isNew() ? nowNanos : nowNanos + config.delay().toNanos();
             queue.computeIfAbsent(replica, _ -> new Gap(replica.getPublishedVersion(), dueNanos));
         }
         startQueuedRepairs();
@@ -100,16 +101,8 @@ public final class RepairScheduler {
         Replica replica = repair.replica();
         VersionSet missingVersions = replica.getMissingVersions(repair.lastVersion());
         var request = new FetchVersions(epoch, replica.getTabletId(), missingVersions.toArray(), repair.urgent());
-        WorkClass workClass = repair.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND;
-        CompletableFuture<Long> imported = peers.callAnyPeer(
-                        replica.getPeerNodeIds(),
-                        request,
-                        response -> !response.rowsets().isEmpty())
-                .thenCompose(response -> response.isEmpty()
-                        ? CompletableFuture.completedFuture(0L)
-                        : new RowsetImporter(storage, peers, replica, response.get(), workClass).importRowsets());
         Futures.addCallback(
-                imported,
+                new HedgedImport(storage, peers, replica, request).importVersions(),
                 storage.getScheduler(),
                 importedBytes -> {
                     repairedBytes += importedBytes;

@@ -2,6 +2,7 @@ package io.cinder.storage.repair;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.replica.FetchVersions;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /// Stores, verifies and installs the rowsets of one response to [FetchVersions]. It belongs to the event loop, and
@@ -36,6 +38,9 @@ final class RowsetImporter {
     private final FetchVersions.Response response;
     private final WorkClass workClass;
     private final SegmentFileWriter writer;
+    private Duration stallDelay = RANGE_TIMEOUT;
+    private Runnable stallListener = () -> {};
+    private boolean cancelled;
 
     RowsetImporter(
             LocalStorage storage,
@@ -49,6 +54,18 @@ final class RowsetImporter {
         this.response = response;
         this.workClass = workClass;
         this.writer = storage.directory().createWriter();
+    }
+
+    /// Calls `listener` the first time that the source leaves a range unanswered for `delay`.
+    void setStallListener(Duration delay, Runnable listener) {
+        stallDelay = delay;
+        stallListener = listener;
+    }
+
+    /// Makes the import fail instead of requesting another range.
+    void cancel() {
+        cancelled = true;
+        stallListener = () -> {};
     }
 
     /// Returns the number of bytes installed.
@@ -89,8 +106,16 @@ final class RowsetImporter {
     }
 
     private CompletableFuture<StoredSegment> copyRanges(SegmentLocation location, long segmentOffset) {
+        if (cancelled) {
+            return CompletableFuture.failedFuture(new CancellationException("Another peer was faster"));
+        }
+        Cancellable stallTimer = storage.getScheduler().schedule(stallDelay, () -> {
+            stallListener.run();
+            stallListener = () -> {};
+        });
         var request = new ReadSegmentRange(response.source(), replica.getTabletId(), location, segmentOffset);
         return peers.callPeer(response.source().nodeId(), request, RANGE_TIMEOUT)
+                .whenComplete((_, _) -> stallTimer.cancel())
                 .thenCompose(range -> {
                     long nextOffset = segmentOffset + range.bytes().remaining();
                     if (nextOffset == location.sizeBytes()) {

@@ -1,5 +1,6 @@
 package io.cinder.storage.replica;
 
+import com.google.common.collect.Comparators;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
@@ -11,6 +12,7 @@ import io.cinder.storage.file.DiskMonitor;
 import io.cinder.storage.file.FileConfig;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.SegmentLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,6 +26,12 @@ public record LocalStorage(
         SegmentLog log,
         ReplicaStore replicas,
         PendingStore pending) {
+    /// Below the delay of background repair, so that a transient read error causes no copying.
+    private static final Duration FIRST_REREAD_DELAY = Duration.ofMillis(250);
+
+    /// Bounds the load on a failing disk while no peer has a replacement.
+    private static final Duration MAX_REREAD_DELAY = Duration.ofSeconds(16);
+
     /// Returns empty state. It does not touch the disk.
     public static LocalStorage create(Environment environment, FileConfig config) {
         var directory = new DataDirectory(environment, config);
@@ -57,19 +65,19 @@ public record LocalStorage(
         return readSegments(workClass, segments, task);
     }
 
-    /// Verifies the checksums of an installed rowset in a worker, and masks it if they do not match.
+    /// Verifies the checksums of an installed rowset in a worker, and masks it if it is corrupt or unreadable.
     ///
     /// @param onFinished runs afterwards, whatever the outcome
     public void verifyRowset(Replica replica, Rowset rowset, Runnable onFinished) {
-        CompletableFuture<Rowset> verification = readRowsets(WorkClass.BACKGROUND, List.of(rowset), () -> {
-            rowset.verifyChecksums();
-            return rowset;
-        });
-        Futures.addCallback(verification, getScheduler(), _ -> onFinished.run(), failure -> {
-            if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-                replicas.maskCorruptRowset(replica, rowset);
-            } else {
+        Futures.addCallback(verifyChecksums(rowset), getScheduler(), _ -> onFinished.run(), failure -> {
+            if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
                 diskMonitor.reportFailure("verify tabletId=" + replica.getTabletId(), failure);
+            }
+            if (TabletSnapshot.isDamage(failure) && replica.containsRowset(rowset)) {
+                replicas.maskCorruptRowset(replica, rowset);
+                if (failure.getCode() == ErrorCode.DISK_FAILURE) {
+                    scheduleReread(replica, rowset, FIRST_REREAD_DELAY);
+                }
             }
             onFinished.run();
         });
@@ -83,9 +91,10 @@ public record LocalStorage(
         }
         if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
             diskMonitor.reportFailure(operation + " tabletId=" + replica.getTabletId(), failure);
-            return;
         }
-        rowsets.forEach(rowset -> verifySuspectRowset(replica, rowset));
+        if (TabletSnapshot.isDamage(failure)) {
+            rowsets.forEach(rowset -> verifySuspectRowset(replica, rowset));
+        }
     }
 
     /// Verifies a rowset of which a read failed, if it is still installed. A reader's report alone masks nothing.
@@ -93,5 +102,29 @@ public record LocalStorage(
         if (replica.containsRowset(rowset)) {
             verifyRowset(replica, rowset, () -> {});
         }
+    }
+
+    /// Installs a masked rowset again once it is readable. Transient errors may have masked it on every replica.
+    private void scheduleReread(Replica replica, Rowset rowset, Duration delay) {
+        getScheduler().schedule(delay, () -> {
+            if (replica.isMasked(rowset)) {
+                Futures.addCallback(
+                        verifyChecksums(rowset),
+                        getScheduler(),
+                        _ -> {
+                            if (replica.isMasked(rowset)) {
+                                replicas.installRowset(replica, rowset);
+                            }
+                        },
+                        _ -> scheduleReread(replica, rowset, Comparators.min(delay.multipliedBy(2), MAX_REREAD_DELAY)));
+            }
+        });
+    }
+
+    private CompletableFuture<Rowset> verifyChecksums(Rowset rowset) {
+        return readRowsets(WorkClass.BACKGROUND, List.of(rowset), () -> {
+            rowset.verifyChecksums();
+            return rowset;
+        });
     }
 }

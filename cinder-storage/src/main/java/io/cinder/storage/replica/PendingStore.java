@@ -47,6 +47,10 @@ public final class PendingStore {
         return changeCount;
     }
 
+    public boolean holdsSegment(PartId partId, int segmentIndex) {
+        return getSegments(partId).stream().anyMatch(segment -> segment.segmentIndex() == segmentIndex);
+    }
+
     public boolean holdsWholePart(TransactionId transactionId, TabletManifest manifest) {
         PendingPart part = parts.get(new PartId(transactionId, manifest.tabletId()));
         return part != null && part.matchesManifest(manifest);

@@ -3,7 +3,6 @@ package io.cinder.storage.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
@@ -68,7 +67,7 @@ final class PinnedSnapshot implements TabletSnapshot {
         try {
             return rowset.openSegments();
         } catch (CinderException failure) {
-            if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+            if (TabletSnapshot.isDamage(failure)) {
                 verifyRowset(rowset);
             }
             throw failure;

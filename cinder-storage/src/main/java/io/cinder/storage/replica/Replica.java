@@ -108,6 +108,11 @@ public final class Replica {
         return VersionSet.ofRange(1, lastVersion).subtract(heldVersions);
     }
 
+    /// Returns whether the replica has seen neither a row nor a commit.
+    public boolean isNew() {
+        return segmentCount == 0 && awaitedParts.isEmpty() && maskedRowsets.isEmpty();
+    }
+
     public boolean isRemoved() {
         return removed;
     }
@@ -115,6 +120,10 @@ public final class Replica {
     /// Returns the commit record of a recent transaction whose version is missing.
     public @Nullable VersionBinding findAwaitedPart(TransactionId transactionId) {
         return awaitedParts.get(transactionId);
+    }
+
+    boolean isMasked(Rowset rowset) {
+        return maskedRowsets.contains(rowset);
     }
 
     boolean holdsVersion(long version) {

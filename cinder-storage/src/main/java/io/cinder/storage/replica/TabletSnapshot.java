@@ -1,5 +1,7 @@
 package io.cinder.storage.replica;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.List;
 
@@ -8,7 +10,12 @@ public interface TabletSnapshot extends AutoCloseable {
     /// Returns exactly the rows of the snapshot's versions. It may block, so it belongs in a worker.
     List<SegmentSelection> openSegments();
 
-    /// Reports that reading an element of [#openSegments] failed with `CORRUPT_DATA`, so that it gets repaired.
+    /// Returns whether `failure` of a read means that the stored bytes may be corrupt or unreadable.
+    static boolean isDamage(CinderException failure) {
+        return failure.getCode() == ErrorCode.CORRUPT_DATA || failure.getCode() == ErrorCode.DISK_FAILURE;
+    }
+
+    /// Reports an element of [#openSegments] whose failure satisfies [#isDamage], so that it gets repaired.
     void reportCorruption(SegmentSelection selection);
 
     @Override

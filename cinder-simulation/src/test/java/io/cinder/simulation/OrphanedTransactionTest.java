@@ -1,0 +1,82 @@
+package io.cinder.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.id.Label;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.load.transaction.BeginOutcome;
+import io.cinder.load.transaction.LoadTransaction;
+import io.cinder.load.transaction.TransactionFactory;
+import io.cinder.load.transaction.TransactionRequest;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.testkit.Frame;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class OrphanedTransactionTest {
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation);
+
+    @Test
+    void abortsTransactionOfLateDuplicateBeginAndKeepsSlowLoad() {
+        cluster.start();
+        createTable();
+        SimulatedNode node = cluster.getNodes().getFirst();
+        TransactionFactory factory = node.findServices().orElseThrow().loader().transactions();
+        beginTransaction(factory, "slow");
+        List<Frame> frames = new ArrayList<>();
+        simulation
+                .getNetwork()
+                .setFrameFilter(
+                        frame -> !frame.source().equals(node.getProcess().getAddress()) || frames.add(frame));
+        LoadTransaction original = beginTransaction(factory, "repeated");
+        simulation.getNetwork().clearFaults();
+        original.abort("The client disconnected");
+        simulation.runFor(Duration.ofSeconds(1));
+
+        frames.forEach(simulation.getNetwork()::deliverFrame);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(readLabelState(factory, "repeated")).isEqualTo(LabelState.PREPARE);
+
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(readLabelState(factory, "repeated")).isEqualTo(LabelState.ABORTED);
+        assertThat(readLabelState(factory, "slow")).isEqualTo(LabelState.PREPARE);
+    }
+
+    private void createTable() {
+        var schema = new TableSchema(
+                1, List.of(new Column(0, "id", DataType.BIGINT, false)), List.of(0), List.of(0), 1, null);
+        CoordinatorClient client = cluster.getCoordinatorClient();
+        simulation.await(client.call(new CreateDatabase(new UUID(0, 1), "retail", false), TIMEOUT));
+        simulation.await(client.call(
+                new CreateTable(new UUID(0, 2), "retail", new TableDefinition("sales", schema, 3, Map.of()), false),
+                TIMEOUT));
+    }
+
+    private LoadTransaction beginTransaction(TransactionFactory factory, String label) {
+        var request = new TransactionRequest("retail", "sales", new Label(label), "root", TIMEOUT, LoadSource.PUSH);
+        return ((BeginOutcome.Started) simulation.await(factory.beginTransaction(request))).transaction();
+    }
+
+    private LabelState readLabelState(TransactionFactory factory, String label) {
+        return simulation
+                .await(factory.getLabelState("retail", new Label(label)))
+                .state();
+    }
+}
