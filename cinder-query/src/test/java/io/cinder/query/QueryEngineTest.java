@@ -178,6 +178,21 @@ class QueryEngineTest {
     }
 
     @Test
+    void prefersColumnToAliasInAggregateOfOrderBy() {
+        String sql = "SELECT SUM(value) AS value FROM t GROUP BY day ORDER BY %s DESC LIMIT 1";
+        for (String key : List.of("SUM(value)", "MAX(value) + COUNT(*)", "value")) {
+            assertThat(cluster.queryRows(sql.formatted(key))).as(key).containsExactly("15050");
+        }
+    }
+
+    @Test
+    void refusesBatchOfHugeStrings() {
+        assertThatThrownBy(() -> cluster.queryRows(
+                        "SELECT MAX(LENGTH(LPAD(a.value, 1000000, 'x'))) FROM t a, t b WHERE b.value = 0"))
+                .hasMessageContaining("maxSizeBytes");
+    }
+
+    @Test
     void acceptsNumberAsCondition() {
         assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 1")).containsExactly("300");
         assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE 0")).containsExactly("0");

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Runs a [ScalarFunction] or a cast on objects, row by row. Not thread-safe.
 final class RowKernel implements Evaluator {
-    /// Far above any batch of stored strings, and far below the largest array.
-    private static final int MAX_BATCH_STRING_BYTES = 256 << 20;
+    /// A batch is outside the memory limit of queries, and each task can have several.
+    private static final long MAX_BATCH_STRING_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 128);
 
     private final Expression.Call call;
     private final ScalarFunction.Body body;

@@ -17,9 +17,11 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.IdentifierNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.jspecify.annotations.Nullable;
 
 /// Adds access checks, hidden columns and numeric conditions to Calcite's validation of one query.
@@ -89,6 +91,16 @@ final class QueryValidator extends SqlValidatorImpl {
         return table != null && SourceTable.of(table).hasHiddenColumn(identifier.names.getLast());
     }
 
+    /// In `SUM(amount) AS amount ... ORDER BY SUM(amount)`, the argument is the column and not the alias.
+    @Override
+    protected void validateOrderList(SqlSelect select) {
+        SqlNodeList orderList = select.getOrderList();
+        if (orderList != null) {
+            select.setOrderBy((SqlNodeList) orderList.accept(new ArgumentQualifier(getWhereScope(select))));
+        }
+        super.validateOrderList(select);
+    }
+
     @Override
     protected @Nullable SqlNode performUnconditionalRewrites(@Nullable SqlNode node, boolean underFrom) {
         if (node instanceof SqlSelect select) {
@@ -116,5 +128,35 @@ final class QueryValidator extends SqlValidatorImpl {
         var name = new SqlIdentifier(QueryNormalizer.CONDITION, condition.getParserPosition());
         return new SqlUnresolvedFunction(name, null, null, null, null, SqlFunctionCategory.USER_DEFINED_FUNCTION)
                 .createCall(condition.getParserPosition(), condition);
+    }
+
+    /// Adds the table name to each column within an aggregate.
+    private static final class ArgumentQualifier extends SqlShuttle {
+        private final SqlValidatorScope scope;
+        private int aggregateDepth;
+
+        ArgumentQualifier(SqlValidatorScope scope) {
+            this.scope = scope;
+        }
+
+        @Override
+        public @Nullable SqlNode visit(SqlCall call) {
+            int depthChange = call.getOperator().isAggregator() ? 1 : 0;
+            aggregateDepth += depthChange;
+            SqlNode result = call.isA(SqlKind.QUERY) ? call : super.visit(call);
+            aggregateDepth -= depthChange;
+            return result;
+        }
+
+        @Override
+        public SqlNode visit(SqlIdentifier identifier) {
+            try {
+                return aggregateDepth > 0 && identifier.isSimple()
+                        ? scope.fullyQualify(identifier).identifier
+                        : identifier;
+            } catch (CalciteException notColumn) {
+                return identifier;
+            }
+        }
     }
 }
