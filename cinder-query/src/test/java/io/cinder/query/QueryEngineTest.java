@@ -179,9 +179,11 @@ class QueryEngineTest {
 
     @Test
     void prefersColumnToAliasInAggregateOfOrderBy() {
-        String sql = "SELECT SUM(value) AS value FROM t GROUP BY day ORDER BY %s DESC LIMIT 1";
         for (String key : List.of("SUM(value)", "MAX(value) + COUNT(*)", "value")) {
-            assertThat(cluster.queryRows(sql.formatted(key))).as(key).containsExactly("15050");
+            assertThat(cluster.queryRows(
+                            "SELECT SUM(value) AS value FROM t GROUP BY day ORDER BY %s DESC LIMIT 1".formatted(key)))
+                    .as(key)
+                    .containsExactly("15050");
         }
     }
 

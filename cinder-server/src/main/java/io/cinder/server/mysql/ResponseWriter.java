@@ -7,7 +7,9 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.query.ResultColumn;
+import io.cinder.server.sql.QueryRows;
 import io.cinder.server.sql.StatementResult;
+import io.cinder.server.sql.ValueText;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Collections;
@@ -76,6 +78,13 @@ final class ResponseWriter {
         Payload.writeLength(channel.startPacket(), result.columns().size());
         channel.endPacket();
         writeColumns(result.columns());
+        if (format == RowFormat.TEXT && result.rows() instanceof QueryRows rows) {
+            var text = new ValueText();
+            rows.writeRemainingRows((batch, rowIndex) -> {
+                RowFormat.writeTextRow(channel.startPacket(), batch, rowIndex, text);
+                channel.endPacket();
+            });
+        }
         while (result.rows().hasNext()) {
             format.writeRow(
                     channel.startPacket(), result.columns(), result.rows().next());

@@ -1,7 +1,11 @@
 package io.cinder.server.mysql;
 
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
+import io.cinder.server.sql.ValueText;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,4 +45,19 @@ enum RowFormat {
     };
 
     abstract void writeRow(ByteBuf payload, List<ResultColumn> columns, List<@Nullable Object> row);
+
+    /// Writes a row of a batch in the form of [#TEXT].
+    static void writeTextRow(ByteBuf payload, ColumnBatch batch, int rowIndex, ValueText text) {
+        for (ColumnVector vector : batch.getVectors()) {
+            if (vector.isNull(rowIndex)) {
+                payload.writeByte(Payload.NULL_MARKER);
+            } else if (vector.getType().kind() == TypeKind.BOOLEAN) {
+                Payload.writeString(payload, Boolean.TRUE.equals(vector.getObject(rowIndex)) ? "1" : "0");
+            } else {
+                text.formatValue(vector, rowIndex);
+                Payload.writeLength(payload, text.getLength());
+                payload.writeBytes(text.getBytes(), text.getOffset(), text.getLength());
+            }
+        }
+    }
 }

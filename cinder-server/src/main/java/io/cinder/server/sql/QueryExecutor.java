@@ -1,7 +1,5 @@
 package io.cinder.server.sql;
 
-import com.google.common.collect.AbstractIterator;
-import io.cinder.core.batch.ColumnBatch;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryCancellation;
@@ -14,7 +12,6 @@ import io.cinder.sql.statement.SqlText;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /// Runs a query in the query engine, under the session's variables and the user's grants.
 public final class QueryExecutor implements StatementExecutor<QueryStatement> {
@@ -34,13 +31,13 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         QueryResult result = startQuery((statement.explain() ? "EXPLAIN " : "") + statement.sql(), context);
         context.addCleanupAction(result::close);
         return new StatementResult.Rows(
-                result.getColumns(), new RowIterator(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
+                result.getColumns(), new QueryRows(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
     }
 
     /// Returns the value of a scalar expression, or empty for NULL.
     public Optional<Object> evaluateExpression(String expression, StatementContext context) {
         try (QueryResult result = startQuery("SELECT (" + expression + ") AS `value`", context)) {
-            return Optional.ofNullable(new RowIterator(result, 1).next().getFirst());
+            return Optional.ofNullable(new QueryRows(result, 1).next().getFirst());
         }
     }
 
@@ -84,31 +81,6 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 case "current_version" -> Optional.of(SqlText.quoteString("3.1.0-cinder"));
                 default -> Optional.empty();
             };
-        }
-    }
-
-    private static final class RowIterator extends AbstractIterator<List<@Nullable Object>> {
-        private final QueryResult result;
-        private long remainingRowCount;
-        private @Nullable ColumnBatch batch;
-        private int rowIndex;
-
-        RowIterator(QueryResult result, long maxRowCount) {
-            this.result = result;
-            this.remainingRowCount = maxRowCount;
-            this.batch = result.readBatch();
-        }
-
-        @Override
-        protected @Nullable List<@Nullable Object> computeNext() {
-            while (batch != null && rowIndex == batch.getRowCount()) {
-                batch = result.readBatch();
-                rowIndex = 0;
-            }
-            if (batch == null || remainingRowCount-- == 0) {
-                return endOfData();
-            }
-            return batch.getRow(rowIndex++);
         }
     }
 }

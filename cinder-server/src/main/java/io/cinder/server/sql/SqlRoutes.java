@@ -3,6 +3,9 @@ package io.cinder.server.sql;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
 import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
 import io.cinder.server.http.HttpExchange;
@@ -93,6 +96,10 @@ public final class SqlRoutes {
         }
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
+        if (result.rows() instanceof QueryRows rows) {
+            var text = new ValueText();
+            rows.writeRemainingRows((batch, rowIndex) -> writeBatchRow(json, batch, rowIndex, text));
+        }
         while (result.rows().hasNext()) {
             json.writeStartArray();
             for (Object value : result.rows().next()) {
@@ -104,6 +111,26 @@ public final class SqlRoutes {
         if (result.snapshotIndex().isPresent()) {
             json.writeNumberField("snapshot", result.snapshotIndex().getAsLong());
         }
+    }
+
+    private static void writeBatchRow(JsonGenerator json, ColumnBatch batch, int rowIndex, ValueText text)
+            throws IOException {
+        json.writeStartArray();
+        for (ColumnVector vector : batch.getVectors()) {
+            if (vector.isNull(rowIndex)) {
+                json.writeNull();
+                continue;
+            }
+            switch (vector.getType().kind()) {
+                case BOOLEAN, FLOAT, DOUBLE -> writeValue(json, vector.getObject(rowIndex));
+                case TINYINT, SMALLINT, INT, BIGINT -> json.writeNumber(((LongVector) vector).getValues()[rowIndex]);
+                default -> {
+                    text.formatValue(vector, rowIndex);
+                    json.writeUTF8String(text.getBytes(), text.getOffset(), text.getLength());
+                }
+            }
+        }
+        json.writeEndArray();
     }
 
     private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
