@@ -23,7 +23,7 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
     /// The default of StarRocks. A failed Flink job loses its last checkpoint's rows unless it is restored by then.
     private static final Duration DEFAULT_PREPARED_TIMEOUT = Duration.ofDays(1);
 
-    /// A Doris or StarRocks option that would change the result, so it cannot be ignored.
+    /// A Doris or StarRocks option that Cinder lacks. It is refused, so that no client relies on its effect.
     ///
     /// @param neutralValue the value that asks for what Cinder does anyway
     private record UnsupportedOption(String name, String neutralValue) {}
@@ -40,7 +40,21 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
             new UnsupportedOption("partial_columns", "false"),
             new UnsupportedOption("partial_update", "false"),
             new UnsupportedOption("unique_key_update_mode", ""),
-            new UnsupportedOption("sql", ""));
+            new UnsupportedOption("sql", ""),
+            new UnsupportedOption("group_commit", "off_mode"),
+            new UnsupportedOption("partial_update_mode", ""),
+            new UnsupportedOption("load_to_single_tablet", "false"),
+            new UnsupportedOption("memtable_on_sink_node", ""),
+            new UnsupportedOption("enable_profile", "false"),
+            new UnsupportedOption("exec_mem_limit", ""),
+            new UnsupportedOption("load_mem_limit", ""),
+            new UnsupportedOption("send_batch_parallelism", ""),
+            new UnsupportedOption("load_dop", ""),
+            new UnsupportedOption("log_rejected_record_num", "0"),
+            new UnsupportedOption("comment", ""),
+            new UnsupportedOption("cloud_cluster", ""),
+            new UnsupportedOption("compute_group", ""),
+            new UnsupportedOption("warehouse", ""));
 
     public PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
         this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT);

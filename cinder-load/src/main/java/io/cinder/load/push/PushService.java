@@ -10,6 +10,7 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -38,15 +39,17 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        return startPush(request, PushMode.COMMIT, body);
+        return startPush(request, PushMode.COMMIT, body, () -> true);
     }
 
-    public CompletableFuture<PushReport> startPush(PushRequest request, PushMode mode, InputQueue body) {
+    /// @param isClientWaiting whether the connection is still open; an `APPEND` does not start otherwise
+    public CompletableFuture<PushReport> startPush(
+            PushRequest request, PushMode mode, InputQueue body, BooleanSupplier isClientWaiting) {
         return Futures.callOnEventLoop(scheduler, () -> {
             metrics.recordStart();
             CompletableFuture<PushReport> push = mode == PushMode.COMMIT
                     ? new PushAttempt(loader, attemptTracker, request, body).start()
-                    : new TwoPhasePush(loader, request, mode, body).start();
+                    : new TwoPhasePush(loader, request, mode, body, isClientWaiting).start();
             return push.thenApply(report -> {
                 metrics.recordReport(report);
                 logFailure(request, report);

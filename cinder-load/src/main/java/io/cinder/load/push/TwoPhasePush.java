@@ -20,6 +20,7 @@ import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class TwoPhasePush {
     private final Scheduler scheduler;
     private final PushRequest request;
     private final PushMode mode;
+    private final BooleanSupplier isClientWaiting;
     private final LoadPipeline pipeline;
     private final RowTally tally;
     private final PhaseTimer phases;
@@ -42,12 +44,13 @@ final class TwoPhasePush {
     private boolean stopped;
     private long inputBytes;
 
-    TwoPhasePush(Loader loader, PushRequest request, PushMode mode, InputQueue body) {
+    TwoPhasePush(Loader loader, PushRequest request, PushMode mode, InputQueue body, BooleanSupplier isClientWaiting) {
         this.loader = loader;
         this.transactions = loader.transactions().getTwoPhaseTransactions();
         this.scheduler = loader.node().environment().scheduler();
         this.request = request;
         this.mode = mode;
+        this.isClientWaiting = isClientWaiting;
         this.pipeline =
                 loader.pipelines().createPipeline(body, request.options().input());
         this.tally = new RowTally(request.options().maxFilterRatio());
@@ -81,7 +84,10 @@ final class TwoPhasePush {
     private void joinTransaction() {
         continueWith(
                 transactions
-                        .readStatus(request.databaseName(), new TransactionSelector.ByLabel(request.label()))
+                        .readStatus(
+                                request.databaseName(),
+                                new TransactionSelector.ByLabel(request.label()),
+                                isClientWaiting)
                         .thenCompose(status -> {
                             checkTable(status);
                             return transactions.startWrite(status);

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.LabelState;
@@ -23,6 +25,7 @@ import io.cinder.protocol.twophase.WriterId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Takes two-phase transactions through their steps. It belongs to the event loop.
@@ -57,9 +60,23 @@ public final class TwoPhaseTransactions {
         return sendBegin(request, createWriterId(), null);
     }
 
-    public CompletableFuture<TransactionStatus> readStatus(String databaseName, TransactionSelector selector) {
+    /// Resolves the transaction of a request.
+    ///
+    /// A client that has stopped waiting may have reused its label, so its request must not act on the label's
+    /// current holder. `isClientWaiting` is checked after the read: a client that still waits had not reused it.
+    public CompletableFuture<TransactionStatus> readStatus(
+            String databaseName, TransactionSelector selector, BooleanSupplier isClientWaiting) {
         return factory.resolveDatabase(databaseName)
-                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)));
+                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)))
+                .thenApply(status -> {
+                    if (selector instanceof TransactionSelector.ByLabel(Label label)
+                            && !isClientWaiting.getAsBoolean()) {
+                        throw new CinderException(
+                                ErrorCode.TIMEOUT,
+                                "The client disconnected before label '%s' was resolved".formatted(label));
+                    }
+                    return status;
+                });
     }
 
     /// Starts the next write of an idle transaction.
@@ -136,7 +153,7 @@ public final class TwoPhaseTransactions {
 
     /// Aborts an open transaction. The result is the status afterwards, which is `ABORTED` or `VISIBLE`.
     public CompletableFuture<TransactionStatus> rollBackTransaction(TransactionStatus status, String userName) {
-        return status.state() == LabelState.VISIBLE || status.state() == LabelState.ABORTED
+        return status.isClosed()
                 ? CompletableFuture.completedFuture(status)
                 : context.callCoordinator(new RollBackTransaction(status.id(), userName));
     }
@@ -168,8 +185,33 @@ public final class TwoPhaseTransactions {
     }
 
     private CompletableFuture<LoadTransaction> collectAcknowledgements(TransactionStatus status) {
-        return resumeTransaction(status)
-                .thenCompose(transaction -> transaction.prepare(List.of()).thenApply(_ -> transaction));
+        return resumeTransaction(status).thenCompose(transaction -> {
+            CompletableFuture<?> round = transaction.prepare(List.of());
+            cancelRoundOnceClosed(status, transaction, round);
+            return round.thenApply(_ -> transaction);
+        });
+    }
+
+    /// Replicas cannot confirm a transaction that a concurrent request has closed, so the round would last until its
+    /// timeout.
+    private void cancelRoundOnceClosed(
+            TransactionStatus status, LoadTransaction transaction, CompletableFuture<?> round) {
+        context.getScheduler().schedule(context.config().retryDelay(), () -> {
+            if (round.isDone()) {
+                return;
+            }
+            Futures.addCallback(
+                    refreshStatus(status),
+                    context.getScheduler(),
+                    current -> {
+                        if (current.isClosed()) {
+                            transaction.abort("A concurrent request closed the transaction");
+                        } else {
+                            cancelRoundOnceClosed(status, transaction, round);
+                        }
+                    },
+                    _ -> cancelRoundOnceClosed(status, transaction, round));
+        });
     }
 
     private CompletableFuture<LoadTransaction> resumeTransaction(TransactionStatus status) {
@@ -182,7 +224,7 @@ public final class TwoPhaseTransactions {
         });
     }
 
-    /// Replicas cannot confirm a transaction that a concurrent request has closed, so a failure may hide an outcome.
+    /// A step can fail although it, or a concurrent request, has changed the transaction's state.
     private CompletableFuture<TransactionStatus> recoverFromRace(
             TransactionStatus before, CompletableFuture<TransactionStatus> step) {
         return step.exceptionallyCompose(failure -> refreshStatus(before).thenApply(after -> {

@@ -29,6 +29,10 @@ public record TransactionStatus(
     /// @param sourceNodeIds the nodes that may hold the segments, outgoing replicas included
     public record Part(TabletManifest manifest, TabletDescriptor tablet, List<NodeId> sourceNodeIds) {}
 
+    public boolean isClosed() {
+        return state == LabelState.VISIBLE || state == LabelState.ABORTED;
+    }
+
     /// Returns the error for an `operation` that the transaction's state does not allow.
     public CinderException createRefusal(String operation) {
         String cause = switch (state) {

@@ -121,6 +121,10 @@ public final class HttpExchange {
         connection.runIfCurrent(this, () -> connection.setPaused(false));
     }
 
+    public boolean isClientConnected() {
+        return !disconnection.isDone();
+    }
+
     /// Runs `listener`, which must not block, if the connection closes before the response is complete.
     public void addDisconnectListener(Runnable listener) {
         var _ = disconnection.thenRun(listener);

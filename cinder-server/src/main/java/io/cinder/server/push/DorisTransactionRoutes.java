@@ -74,7 +74,7 @@ public final class DorisTransactionRoutes {
                 .or(() -> exchange.findHeader("label").map(Label::parse).map(TransactionSelector.ByLabel::new))
                 .orElseThrow(() ->
                         new CinderException(ErrorCode.INVALID_OPTION, "The header 'txn_id' or 'label' is required"));
-        return gateway.authorizeTransaction(exchange.getAccount(), exchange.getPathParameter("database"), selector);
+        return gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"), selector);
     }
 
     private static TransactionSelector parseTransactionId(String text) {

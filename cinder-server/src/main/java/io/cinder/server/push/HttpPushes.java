@@ -48,16 +48,18 @@ public final class HttpPushes {
         if (exchange.findHeader("expect").isEmpty()) {
             body.resumeReading();
         }
-        var _ = pushes.startPush(request, mode, body.getQueue()).thenAccept(report -> {
-            rejectedRows.recordPush(request, report);
-            String label = request.label().text();
-            Map<String, Object> fields = PushResponses.formatReport(label, mode, report);
-            if (!report.rejectedRows().isEmpty()) {
-                fields.put(
-                        "ErrorURL", exchange.getBaseUrl() + RejectedRowLog.formatTarget(request.databaseName(), label));
-            }
-            responder.accept(report.outcome(), fields);
-        });
+        var _ = pushes.startPush(request, mode, body.getQueue(), exchange::isClientConnected)
+                .thenAccept(report -> {
+                    rejectedRows.recordPush(request, report);
+                    String label = request.label().text();
+                    Map<String, Object> fields = PushResponses.formatReport(label, mode, report);
+                    if (!report.rejectedRows().isEmpty()) {
+                        fields.put(
+                                "ErrorURL",
+                                exchange.getBaseUrl() + RejectedRowLog.formatTarget(request.databaseName(), label));
+                    }
+                    responder.accept(report.outcome(), fields);
+                });
     }
 
     /// Blocks until the coordinator answers.

@@ -15,7 +15,6 @@ import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
-import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
@@ -111,9 +110,9 @@ public final class StarRocksTransactionRoutes {
 
     private void cancelLoad(HttpExchange exchange) {
         var selector = new TransactionSelector.ByLabel(PushRoutes.getLabelParameter(exchange));
-        UserAccount account = exchange.getAccount();
         gateway.rollBackTransaction(
-                account, gateway.authorizeTransaction(account, exchange.getPathParameter("database"), selector));
+                exchange.getAccount(),
+                gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"), selector));
         exchange.sendJson(200, ImmutableMap.of("status", "OK", "code", "0", "msg", "Success"));
     }
 
@@ -124,7 +123,7 @@ public final class StarRocksTransactionRoutes {
 
     private TransactionStatus authorizeTransaction(HttpExchange exchange) {
         return gateway.authorizeTransaction(
-                exchange.getAccount(), getHeader(exchange, "db"), new TransactionSelector.ByLabel(getLabel(exchange)));
+                exchange, getHeader(exchange, "db"), new TransactionSelector.ByLabel(getLabel(exchange)));
     }
 
     private static Map<String, Object> formatSuccess(Label label, TransactionStatus status) {

@@ -14,6 +14,7 @@ import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.http.HttpExchange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,10 +39,12 @@ public final class TransactionGateway {
         return awaitStep(() -> transactions.beginTransaction(request, idleTimeout));
     }
 
-    /// Returns the status that the other methods take, if `account` may load into the transaction's table.
-    TransactionStatus authorizeTransaction(UserAccount account, String databaseName, TransactionSelector selector) {
+    /// Returns the status that the other methods take, if the user may load into the transaction's table.
+    TransactionStatus authorizeTransaction(HttpExchange exchange, String databaseName, TransactionSelector selector) {
+        UserAccount account = exchange.getAccount();
         account.checkAnyPrivilege(databaseName);
-        TransactionStatus status = awaitStep(() -> transactions.readStatus(databaseName, selector));
+        TransactionStatus status =
+                awaitStep(() -> transactions.readStatus(databaseName, selector, exchange::isClientConnected));
         String tableName = metadata.getCachedCatalog()
                 .findTable(status.tableId())
                 .map(TableDescriptor::getName)

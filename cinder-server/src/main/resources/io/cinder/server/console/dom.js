@@ -1,7 +1,7 @@
 // Builds elements. Strings only ever become text nodes, so values from the cluster cannot inject markup.
 
 const SUCCESS_STATES = ['ALIVE', 'VISIBLE', 'LOADED', 'FINISHED', 'RUNNING'];
-const NEUTRAL_STATES = ['DUPLICATE', 'LOADING', 'PREPARE'];
+const NEUTRAL_STATES = ['DUPLICATE', 'LOADING', 'PREPARE', 'PREPARED'];
 const FAILURE_STATES = ['DEAD', 'ABORTED', 'CANCELLED', 'LABEL_CONFLICT'];
 
 export function getElement(id) {

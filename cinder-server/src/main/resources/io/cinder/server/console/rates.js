@@ -33,7 +33,8 @@ export async function refreshRates() {
 
 function plotIncrease({ outcomes, durations, loadedBytes }, elapsedSeconds) {
   outcomes.forEach((count, outcome) => addCount(outcomeTotals, outcome, count));
-  const [loadedCount, duplicateCount] = ['LOADED', 'DUPLICATE'].map((outcome) => outcomes.get(outcome) ?? 0);
+  const loadedCount = (outcomes.get('LOADED') ?? 0) + (outcomes.get('PREPARED') ?? 0);
+  const duplicateCount = outcomes.get('DUPLICATE') ?? 0;
   const otherCount = sumCounts(outcomes) - loadedCount - duplicateCount;
   pushChart.addSample([loadedCount, duplicateCount, otherCount].map((count) => count / elapsedSeconds));
   throughputChart.addSample([loadedBytes / 1e6 / elapsedSeconds]);

@@ -29,7 +29,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,8 +42,7 @@ import org.slf4j.LoggerFactory;
 /// never sends the rows again, so the commit must succeed whatever happens to the cluster.
 final class TwoPhaseLoad {
     private static final Logger LOG = LoggerFactory.getLogger(TwoPhaseLoad.class);
-    private static final PushOptions OPTIONS =
-            PushOptions.parse(Map.of("timeout", "8", "columns", Payload.COLUMN_NAMES), InputDialect.NATIVE);
+    private static final PushOptions OPTIONS = PushOptions.parse(Map.of("timeout", "8"), InputDialect.NATIVE);
     private static final String USER_NAME = "sink";
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_COMMIT_DELAY_MILLIS = 10_000;
@@ -91,7 +90,7 @@ final class TwoPhaseLoad {
         var begin = new TransactionRequest(
                 Workload.DATABASE, table.getName(), payload.getLabel(), USER_NAME, OPTIONS.timeout(), LoadSource.PUSH);
         int splitRowIndex = random.nextInt(payload.rowCount() + 1);
-        return callNode(services -> getTransactions(services).beginTransaction(begin, null))
+        return callNode((services, _) -> getTransactions(services).beginTransaction(begin, null))
                 .thenAccept(response -> checkStep(response.opened(), response.status()))
                 .thenCompose(_ -> pushRows(PushMode.APPEND, 0, splitRowIndex))
                 .thenCompose(_ -> pushRows(PushMode.APPEND, splitRowIndex, payload.rowCount()))
@@ -105,14 +104,14 @@ final class TwoPhaseLoad {
     }
 
     private CompletableFuture<TransactionId> pushRows(PushMode mode, int fromRowIndex, int toRowIndex) {
-        return callNode(services -> {
+        return callNode((services, isWaiting) -> {
                     InputQueue body = services.pushes().createBody(OptionalLong.empty(), () -> {});
                     body.addBytes(
                             ByteBuffer.wrap(
                                     payload.formatCsv(fromRowIndex, toRowIndex).getBytes(UTF_8)),
                             () -> {});
                     body.endInput();
-                    return services.pushes().startPush(request, mode, body);
+                    return services.pushes().startPush(request, mode, body, isWaiting);
                 })
                 .thenApply(report -> switch (report.outcome()) {
                     case PushOutcome.Pending _ -> requireNonNull(report.transactionId());
@@ -124,14 +123,11 @@ final class TwoPhaseLoad {
                 });
     }
 
-    /// Aborts by ID, because an abort by label that timed out could still reach the label's next attempt.
     private void abortLabel() {
-        var label = new TransactionSelector.ByLabel(payload.getLabel());
         Futures.addCallback(
-                callNode(services -> getTransactions(services).readStatus(Workload.DATABASE, label))
-                        .thenCompose(attempt -> runStep(
-                                new TransactionSelector.ById(attempt.id()),
-                                (steps, status) -> steps.rollBackTransaction(status, USER_NAME))),
+                runStep(
+                        new TransactionSelector.ByLabel(payload.getLabel()),
+                        (steps, status) -> steps.rollBackTransaction(status, USER_NAME)),
                 scheduler,
                 status -> {
                     requireTrueAnswer(status.state() == LabelState.ABORTED, status);
@@ -185,13 +181,14 @@ final class TwoPhaseLoad {
     private CompletableFuture<TransactionStatus> runStep(
             TransactionSelector selector,
             BiFunction<TwoPhaseTransactions, TransactionStatus, CompletableFuture<TransactionStatus>> step) {
-        return callNode(services -> getTransactions(services)
-                .readStatus(Workload.DATABASE, selector)
+        return callNode((services, isWaiting) -> getTransactions(services)
+                .readStatus(Workload.DATABASE, selector, isWaiting)
                 .thenCompose(status -> step.apply(getTransactions(services), status)));
     }
 
-    /// A request that times out continues on its node. The next ones avoid that node, as a connector's do.
-    private <T> CompletableFuture<T> callNode(Function<SimulatedNode.Services, CompletableFuture<T>> call) {
+    /// A timeout closes the connection, but the request continues on its node. The next ones avoid that node.
+    private <T> CompletableFuture<T> callNode(
+            BiFunction<SimulatedNode.Services, BooleanSupplier, CompletableFuture<T>> call) {
         SimulatedNode node = cluster.drawElement(cluster.getNodes().stream()
                 .filter(candidate -> !candidate.equals(lastSilentNode))
                 .toList());
@@ -201,7 +198,8 @@ final class TwoPhaseLoad {
             result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, node + " did not answer"));
         });
         Futures.addCallback(
-                node.submitRequest(call).whenComplete((_, _) -> timer.cancel()),
+                node.submitRequest(services -> call.apply(services, () -> !result.isDone()))
+                        .whenComplete((_, _) -> timer.cancel()),
                 scheduler,
                 result::complete,
                 result::completeExceptionally);

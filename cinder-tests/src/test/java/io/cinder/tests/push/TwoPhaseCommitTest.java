@@ -14,6 +14,11 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +54,21 @@ class TwoPhaseCommitTest {
                         .asText())
                 .isEqualTo("FINISHED");
         assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void answersEveryConcurrentCommitWithSuccessAndLoadsOnce() throws Exception {
+        long id = client.precommitBatch(0, 1);
+        List<Callable<String>> commits = IntStream.range(0, 16)
+                .<Callable<String>>mapToObj(index -> () -> client.sendSecondPhase(index % 4, "commit", id))
+                .toList();
+
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<String> response : threads.invokeAll(commits)) {
+                assertThat(response.get()).startsWith("Success");
+            }
+        }
+        assertThat(client.readBatchIds()).containsExactly(1);
     }
 
     @Test

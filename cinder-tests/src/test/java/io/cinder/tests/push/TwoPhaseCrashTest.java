@@ -2,35 +2,67 @@ package io.cinder.tests.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.support.RawResponse;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TwoPhaseCrashTest {
+    @AutoClose
+    private final TestCluster cluster = TestCluster.start(options -> {
+        options.coordinatorCount = 1;
+        options.nodeCount = 3;
+    });
+
+    @Test
+    void ignoresAbandonedRollbackThatResumesAfterItsLabelIsReused() {
+        TwoPhaseClient client = TwoPhaseClient.createWithTable(cluster);
+        LocalProcess pausedNode = cluster.getNodes().get(2);
+        client.sendStep(2, "begin", "a");
+        pausedNode.pause();
+        assertThat(pausedNode
+                        .getHttpClient()
+                        .sendRequest(client.createStep("rollback", "a", ""), Duration.ofMillis(200))
+                        .status())
+                .isEqualTo(RawResponse.NO_STATUS);
+        client.sendStep(0, "rollback", "a");
+        client.sendStep(0, "begin", "a");
+        client.loadBatch(0, "a", 1);
+        assertThat(client.sendStep(0, "prepare", "a")).isEqualTo("OK");
+
+        pausedNode.resume();
+
+        // This query takes more round trips than the rollback that arrived before it.
+        assertThat(Batches.readBatchIds(cluster, client.database(), 2, 0)).isEmpty();
+        assertThat(client.sendStep(2, "commit", "a")).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
     @Test
     void commitsPreparedTransactionsAfterAllProcessesAreKilledAndTheLoaderLosesItsDisk() throws IOException {
-        try (TestCluster cluster = TestCluster.start(options -> {
-            options.coordinatorCount = 1;
-            options.nodeCount = 3;
-        })) {
-            TwoPhaseClient client = TwoPhaseClient.createWithTable(cluster);
-            long id = client.precommitBatch(0, 1);
-            client.sendStep(0, "begin", "a");
-            client.loadBatch(0, "a", 2);
-            client.loadBatch(1, "a", 3);
-            assertThat(client.sendStep(0, "prepare", "a")).isEqualTo("OK");
 
-            cluster.getLocalCluster().killAll();
-            cluster.getNodes().getFirst().wipeDisk();
-            cluster.getLocalCluster().start();
+        TwoPhaseClient client = TwoPhaseClient.createWithTable(cluster);
+        long id = client.precommitBatch(0, 1);
+        client.sendStep(0, "begin", "a");
+        client.loadBatch(0, "a", 2);
+        client.loadBatch(1, "a", 3);
+        assertThat(client.sendStep(0, "prepare", "a")).isEqualTo("OK");
 
-            assertThat(client.readBatchIds()).isEmpty();
-            assertThat(client.sendSecondPhase(0, "commit", id)).startsWith("Success");
-            assertThat(client.sendStep(2, "commit", "a")).isEqualTo("OK");
-            for (int replicaNumber = 0; replicaNumber < 3; replicaNumber++) {
-                assertThat(Batches.readBatchIds(cluster, client.database(), 0, replicaNumber))
-                        .containsExactly(1, 2, 3);
-            }
+        cluster.getLocalCluster().killAll();
+        cluster.getNodes().getFirst().wipeDisk();
+        cluster.getLocalCluster().start();
+
+        assertThat(client.readBatchIds()).isEmpty();
+        assertThat(client.sendSecondPhase(0, "commit", id)).startsWith("Success");
+        assertThat(client.sendStep(2, "commit", "a")).isEqualTo("OK");
+        for (int replicaNumber = 0; replicaNumber < 3; replicaNumber++) {
+            assertThat(Batches.readBatchIds(cluster, client.database(), 0, replicaNumber))
+                    .containsExactly(1, 2, 3);
         }
     }
 }
