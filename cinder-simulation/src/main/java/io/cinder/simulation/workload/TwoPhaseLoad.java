@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
 /// never sends the rows again, so the commit must succeed whatever happens to the cluster.
 final class TwoPhaseLoad {
     private static final Logger LOG = LoggerFactory.getLogger(TwoPhaseLoad.class);
-    private static final PushOptions OPTIONS = PushOptions.parse(Map.of("timeout", "8"), InputDialect.NATIVE);
+    private static final PushOptions OPTIONS =
+            PushOptions.parse(Map.of("timeout", "8", "columns", Payload.COLUMN_NAMES), InputDialect.NATIVE);
     private static final String USER_NAME = "sink";
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_COMMIT_DELAY_MILLIS = 10_000;
