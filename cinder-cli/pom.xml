@@ -26,6 +26,17 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>server-jvm.options</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <!-- bin/cinder runs the jar with target/lib, and compares the jar's modification time with the sources. -->
       <plugin>

@@ -53,7 +53,11 @@ final class LeaderTerm {
         this.rpc = rpc;
         this.config = config;
         this.state = state;
-        this.batcher = new CommandBatcher(environment, log, state.processor());
+        this.batcher = new CommandBatcher(
+                environment,
+                log,
+                state.processor(),
+                () -> state.transactions().getTransactions().size());
         this.heartbeats = new HeartbeatTracker(state.nodes());
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =

@@ -1,6 +1,11 @@
 package io.cinder.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,16 +31,14 @@ final class JvmOptions {
     private static final int MIN_REGION_COUNT = 128;
     private static final int MAX_REGION_MEBIBYTES = 32;
 
+    /// Loads keep little alive, so a larger young generation only costs page faults.
+    private static final int MAX_YOUNG_MEBIBYTES = 256;
+
     private JvmOptions() {}
 
     /// Returns the contents of an argument file for the `java` launcher.
     static String formatArgumentFile(ClusterFile.Entry process, ClusterOptions options, Path clusterDirectory) {
-        List<String> flags = new ArrayList<>(List.of(
-                "-XX:+ExitOnOutOfMemoryError",
-                // The JVM's statistics file is memory-mapped, so its writeback on a busy disk would extend GC pauses.
-                "-XX:+PerfDisableSharedMem",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow"));
+        List<String> flags = new ArrayList<>(readCommonFlags());
         if (process.role() == ProcessRole.COORDINATOR) {
             flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
         } else if (options.smallFootprint) {
@@ -55,6 +58,17 @@ final class JvmOptions {
         return flags.stream().map(JvmOptions::formatLine).collect(Collectors.joining());
     }
 
+    /// Reads `bin/server-jvm.options`, which the build copies into the jar.
+    private static List<String> readCommonFlags() {
+        try {
+            return Resources.readLines(Resources.getResource(JvmOptions.class, "/server-jvm.options"), UTF_8).stream()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     static String formatLine(String flag) {
         return '"' + flag.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n";
     }
@@ -65,6 +79,10 @@ final class JvmOptions {
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
         flags.add("-XX:G1HeapRegionSize=" + regionMebibytes + "m");
+        flags.add("-XX:MaxNewSize=" + Math.min(heapMebibytes / 8, MAX_YOUNG_MEBIBYTES) + "m");
+        if (System.getProperty("os.name").equals("Linux")) {
+            flags.add("-XX:+UseTransparentHugePages");
+        }
         int processorShare =
                 Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
         flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));

@@ -5,7 +5,9 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.Command;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +15,13 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /// Packs concurrent commands into shared log entries, for one term as leader. Confined to the event loop.
 ///
-/// No timer delays a command: commands accumulate only while earlier entries are being replicated.
+/// Commands accumulate while earlier entries are being replicated. An entry costs every member an fsync and several
+/// messages, so entries are also spaced while other transactions are open. A lone client is never delayed.
 public final class CommandBatcher {
     /// Enough to overlap one entry's fsync with the next ones' transfer, and few enough to batch under load.
     private static final int MAX_ENTRIES_IN_FLIGHT = 4;
@@ -28,23 +32,34 @@ public final class CommandBatcher {
     /// Over 10 s of commands at the design rate; their callers would time out anyway.
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
+    /// The least time between entries for each further open transaction, whose commit may share the next entry.
+    private static final long INTERVAL_MILLIS_PER_TRANSACTION = 1;
+
+    /// Limits a busy group to about 200 entries a second, and adds at most 10 ms to a push.
+    private static final int MAX_COUNTED_TRANSACTIONS = 5;
+
     private record Submission(byte[] encodedCommand, CompletableFuture<Object> response) {}
 
     private final Environment environment;
     private final ReplicatedLog log;
     private final CommandProcessor processor;
+    private final IntSupplier openTransactionCount;
     private final long startNanos;
     private final long startLogTimeMillis;
     private final Queue<Submission> queue = new ArrayDeque<>();
     private long queuedBytes;
+    private long lastAppendNanos;
     private int inFlightEntryCount;
     private boolean flushScheduled;
 
-    public CommandBatcher(Environment environment, ReplicatedLog log, CommandProcessor processor) {
+    public CommandBatcher(
+            Environment environment, ReplicatedLog log, CommandProcessor processor, IntSupplier openTransactionCount) {
         this.environment = environment;
         this.log = log;
         this.processor = processor;
         this.startNanos = environment.scheduler().getNanoTime();
+        this.lastAppendNanos = startNanos;
+        this.openTransactionCount = openTransactionCount;
         this.startLogTimeMillis = processor.getStore().getLogTimeMillis();
     }
 
@@ -69,15 +84,27 @@ public final class CommandBatcher {
     }
 
     private void scheduleFlush() {
-        if (!flushScheduled && canAppendEntry()) {
-            flushScheduled = true;
-            environment.scheduler().execute(() -> {
-                while (canAppendEntry()) {
-                    appendEntry(takeSubmissions());
-                }
-                flushScheduled = false;
-            });
+        if (flushScheduled || !canAppendEntry()) {
+            return;
         }
+        flushScheduled = true;
+        Scheduler scheduler = environment.scheduler();
+        Duration delay = Duration.ofMillis(INTERVAL_MILLIS_PER_TRANSACTION
+                        * Math.clamp(openTransactionCount.getAsInt() - 1L, 0, MAX_COUNTED_TRANSACTIONS))
+                .minusNanos(scheduler.getNanoTime() - lastAppendNanos);
+        if (delay.isPositive()) {
+            scheduler.schedule(delay, this::flushQueue);
+        } else {
+            scheduler.execute(this::flushQueue);
+        }
+    }
+
+    private void flushQueue() {
+        lastAppendNanos = environment.scheduler().getNanoTime();
+        while (canAppendEntry()) {
+            appendEntry(takeSubmissions());
+        }
+        flushScheduled = false;
     }
 
     private boolean canAppendEntry() {

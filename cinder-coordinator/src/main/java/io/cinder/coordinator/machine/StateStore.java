@@ -8,11 +8,11 @@ import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.ClusterIdentity;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// The state machine's view of the store. Confined to the event loop.
@@ -33,7 +33,11 @@ public final class StateStore {
 
     private final KeyValueStore store;
     private final StoredMap<Header> headers;
-    private final Map<ByteBuffer, KeyValueStore.Mutation> pendingMutations = new LinkedHashMap<>();
+
+    /// In key order, because the store then inserts adjacent keys without a new search.
+    private final NavigableMap<byte[], KeyValueStore.Mutation> pendingMutations =
+            new TreeMap<>(Arrays::compareUnsigned);
+
     private @Nullable Header header;
     private boolean applying;
     private long writeCount;
@@ -117,13 +121,13 @@ public final class StateStore {
     }
 
     byte @Nullable [] readValue(KeyValueStore.Keyspace keyspace, byte[] key) {
-        KeyValueStore.Mutation pending = pendingMutations.get(ByteBuffer.wrap(key));
+        KeyValueStore.Mutation pending = pendingMutations.get(key);
         return pending == null ? store.getValue(keyspace, key) : pending.value();
     }
 
     void writeValue(KeyValueStore.Keyspace keyspace, byte[] key, byte @Nullable [] value) {
         checkState(applying, "Replicated state was changed outside a log entry");
-        pendingMutations.put(ByteBuffer.wrap(key), new KeyValueStore.Mutation(keyspace, key, value));
+        pendingMutations.put(key, new KeyValueStore.Mutation(keyspace, key, value));
         writeCount++;
     }
 

@@ -23,6 +23,9 @@ final class RocksDbOptions implements AutoCloseable {
     private static final long BLOCK_CACHE_BYTES = 256L << 20;
     /// Gives 1% false positives.
     private static final int FILTER_BITS_PER_KEY = 10;
+    /// About 8 bits per label in a full memtable. Nearly every lookup is for a new label, and then needs no search.
+    private static final double MEMTABLE_FILTER_SIZE_RATIO = 0.01;
+
     /// At 64 MB a file, enough to keep a store of 60 GB open.
     private static final int MAX_OPEN_FILES = 1000;
 
@@ -63,15 +66,15 @@ final class RocksDbOptions implements AutoCloseable {
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setCacheIndexAndFilterBlocks(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
+        var options = new ColumnFamilyOptions().setCompressionType(CompressionType.LZ4_COMPRESSION);
         if (keyspace == KeyValueStore.Keyspace.LABELS) {
             table.setFilterPolicy(labelFilter).setPartitionFilters(true);
+            options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SIZE_RATIO);
         }
         return new ColumnFamilyDescriptor(
                 keyspace == KeyValueStore.Keyspace.STATE
                         ? RocksDB.DEFAULT_COLUMN_FAMILY
                         : keyspace.name().getBytes(UTF_8),
-                new ColumnFamilyOptions()
-                        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                        .setTableFormatConfig(table));
+                options.setTableFormatConfig(table));
     }
 }

@@ -29,6 +29,10 @@ public final class Compactor {
     /// The active segment count of the other replicas: 88 by default, just below the count at which loaders pace.
     private static final double FALLBACK_SEGMENT_COUNT_RATIO = 1.375;
 
+    /// Preferred replicas add up to an eighth to the active segment count, in this many steps. Otherwise all tablets of
+    /// a table would merge at the same moment, and delay the pushes of that moment.
+    private static final int STAGGER_STEP_COUNT = 8;
+
     /// A merge of this size takes about 100 ms. Larger ones leave a worker free for the small merges of hot replicas.
     private static final long LARGE_MERGE_BYTES = 16 << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -147,10 +151,16 @@ public final class Compactor {
         }
         boolean preferred = candidate.replica.isPreferredForMerges();
         long idleDelayNanos = config.idleDelay().toNanos() * (preferred ? 1 : 2);
-        int activeSegmentCount = (int) (config.activeSegmentCount() * (preferred ? 1 : FALLBACK_SEGMENT_COUNT_RATIO));
+        int activeSegmentCount = (int) (config.activeSegmentCount() * getSegmentCountRatio(candidate.replica));
         boolean idle = candidate.runningCount == 0 && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
         return policy.selectInputs(
                 candidate.replica.getRowsets(), mergingRowsets, idle ? config.idleSegmentCount() : activeSegmentCount);
+    }
+
+    private static double getSegmentCountRatio(Replica replica) {
+        return replica.isPreferredForMerges()
+                ? 1 + 0.125 * Math.floorMod(replica.getTabletId().value(), STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT
+                : FALLBACK_SEGMENT_COUNT_RATIO;
     }
 
     private void startMerge(Merge merge) {

@@ -1,6 +1,7 @@
 package io.cinder.storage.file;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -90,9 +91,16 @@ public final class DataFile {
         checkState(pinCount.decrementAndGet() >= 0, "Negative pinCount for path=%s", path);
     }
 
-    /// Serves reads from `contents`, which the writer keeps equal to the file; or from the disk again, if null.
-    public void setCachedContents(byte @Nullable [] contents) {
+    /// Serves reads from `contents`, in which the writer keeps each segment equal to that in the file.
+    public void setCachedContents(byte[] contents) {
         cachedContents = contents;
+    }
+
+    /// Serves reads from the disk again, and returns the array, which running reads may still use.
+    public byte[] removeCachedContents() {
+        byte[] contents = requireNonNull(cachedContents);
+        cachedContents = null;
+        return contents;
     }
 
     /// Returns a copy of a range.

@@ -37,7 +37,9 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
             return;
         }
         if (requiredBytes > buffer.capacity()) {
-            int capacity = Math.clamp(4L * buffer.capacity(), (int) requiredBytes, maxSharedSegmentBytes);
+            // The margin holds the footer, which would otherwise copy the segment again.
+            int capacity = (int) Math.min(
+                    Math.max(2L * buffer.capacity(), requiredBytes + requiredBytes / 16), maxSharedSegmentBytes);
             buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
         }
         buffer.put(bytes);

@@ -39,6 +39,10 @@ public final class SegmentLog {
     private final LogFilePool pool;
     private final Deque<Append> queue = new ArrayDeque<>();
     private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
+
+    /// The arrays of recycled files. Together with those of `cachedFiles`, they stay within the size of the cache.
+    private final Deque<byte[]> spareContents = new ArrayDeque<>();
+
     private long queuedBytes;
     private boolean writing;
     private @Nullable ActiveFile activeFile;
@@ -105,8 +109,10 @@ public final class SegmentLog {
 
     /// Takes back a log file that no checkpoint refers to, and returns false if the caller should delete it.
     public boolean recycleFile(DataFile file) {
-        file.setCachedContents(null);
-        cachedFiles.remove(file);
+        if (cachedFiles.remove(file)) {
+            // An unused file has no reader, so its array can be overwritten. That of an evicted file cannot.
+            spareContents.push(file.removeCachedContents());
+        }
         return pool.offerFile(file);
     }
 
@@ -185,14 +191,15 @@ public final class SegmentLog {
         // A record that exceeds the usual size gets a file to itself, which is not cached.
         int sizeBytes = Math.max(
                 config.logFileBytes(), LogFormat.HEADER_BYTES + queue.getFirst().sizeBytes());
-        byte[] contents = new byte[sizeBytes];
+        boolean isCached = sizeBytes == config.logFileBytes();
+        byte[] contents = isCached && !spareContents.isEmpty() ? spareContents.pop() : new byte[sizeBytes];
         activeFile = new ActiveFile(logFile, ByteBuffer.wrap(contents).position(LogFormat.HEADER_BYTES));
-        if (sizeBytes == config.logFileBytes()) {
+        if (isCached) {
             logFile.file().setCachedContents(contents);
             cachedFiles.add(logFile.file());
         }
         while ((long) cachedFiles.size() * config.logFileBytes() > config.logCacheBytes()) {
-            cachedFiles.removeFirst().setCachedContents(null);
+            cachedFiles.removeFirst().removeCachedContents();
         }
         writeNextBatch();
     }

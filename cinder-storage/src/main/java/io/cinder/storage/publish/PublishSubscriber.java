@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class PublishSubscriber {
     private static final Logger LOG = LoggerFactory.getLogger(PublishSubscriber.class);
     /// Batches events when nothing waits for them. A waiting read skips the delay.
-    private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(10);
+    private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(50);
 
     /// Keeps all nodes together within 4,000 rounds a second, because each costs a coordinator two system calls.
     private static final Duration ROUND_DELAY_PER_NODE = Duration.ofNanos(250_000);

@@ -1,5 +1,6 @@
 package io.cinder.storage.repair;
 
+import com.google.common.collect.EvictingQueue;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -11,6 +12,7 @@ import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.VersionSet;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,10 +25,14 @@ public final class MergeExchange {
     /// Rows that a local merge already holds are hidden in the fetched one. This bounds the space that they waste.
     private static final double MIN_REPLACED_FRACTION = 0.25;
 
+    /// The tablets of a table become due at about the same time. Beyond this count, replicas merge by themselves.
+    private static final int MAX_QUEUED_COUNT = 256;
+
     private final LocalStorage storage;
     private final PeerClient peers;
     private final NodeContext context;
     private final int maxConcurrentCount;
+    private final Queue<AnnounceMerge> announcements = EvictingQueue.create(MAX_QUEUED_COUNT);
     private int runningCount;
 
     public MergeExchange(NodeContext context, LocalStorage storage, PeerClient peers, RepairConfig config) {
@@ -52,11 +58,25 @@ public final class MergeExchange {
 
     /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
     public void fetchMerge(AnnounceMerge announcement) {
+        announcements.add(announcement);
+        dispatchFetches();
+    }
+
+    private void dispatchFetches() {
+        while (runningCount < maxConcurrentCount && !announcements.isEmpty()) {
+            startFetch(announcements.remove());
+        }
+    }
+
+    private void finishFetch() {
+        runningCount--;
+        dispatchFetches();
+    }
+
+    private void startFetch(AnnounceMerge announcement) {
         Replica replica = storage.replicas().findReplica(announcement.tabletId());
-        if (replica == null
-                || runningCount >= maxConcurrentCount
-                || !storage.diskMonitor().hasSpaceForRepair()
-                || !isWorthFetching(replica, announcement)) {
+        if (replica == null || !storage.diskMonitor().hasSpaceForRepair() || !isWorthFetching(replica, announcement)) {
+
             return;
         }
         runningCount++;
@@ -65,8 +85,8 @@ public final class MergeExchange {
         CompletableFuture<Long> imported = peers.callPeer(announcement.sourceNodeId(), request, FETCH_TIMEOUT)
                 .thenCompose(response ->
                         new RowsetImporter(storage, peers, replica, response, WorkClass.BACKGROUND).importRowsets());
-        Futures.addCallback(imported, storage.getScheduler(), _ -> runningCount--, failure -> {
-            runningCount--;
+        Futures.addCallback(imported, storage.getScheduler(), _ -> finishFetch(), failure -> {
+            finishFetch();
             LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());
         });
     }
