@@ -64,6 +64,15 @@ groups:
           summary: "The p99 time from push to visibility is {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#pushes-are-slow-or-refused
 
+      - alert: CinderRoutineLoadPaused
+        expr: max by (database, routine_load) (cinder_routine_load_paused) == 1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.database }}.{{ $labels.routine_load }} is paused, and Kafka's retention can delete its records."
+          runbook: docs/runbook.md#a-file-load-or-routine-load-stops
+
       - alert: CinderReplicasLagging
         expr: max(cinder_coordinator_lagging_replicas) > 0
         for: 15m

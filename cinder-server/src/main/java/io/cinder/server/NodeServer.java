@@ -131,7 +131,8 @@ public final class NodeServer {
                 process.getListenAddress(options.mysqlPort),
                 process.getTlsSocketFactory(),
                 statements,
-                process.authenticator));
+                process.authenticator,
+                process.statementBudget));
         HttpServer httpServer = process.startHttpServer();
         process.closeOnStop(() -> httpServer.drainRequests(Duration.ofSeconds(options.drainTimeoutSeconds)));
         LOG.info("{} is ready on httpPort={} and mysqlPort={}", options.name, options.getHttpPort(), options.mysqlPort);

@@ -20,8 +20,10 @@ import io.cinder.protocol.transport.TransportConfig;
 import io.cinder.server.config.ServerOptions;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.CachingAccountDirectory;
+import io.cinder.server.sql.SessionVariables;
 import io.netty.handler.ssl.JdkSslContext;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -56,6 +58,7 @@ final class ServerProcess {
     private static final Duration STOP_ACTION_TIMEOUT = Duration.ofSeconds(5);
 
     final PrometheusRegistry registry = new PrometheusRegistry();
+    final StatementBudget statementBudget = StatementBudget.createForHeap(SessionVariables.MAX_STATEMENT_BYTES);
     final Router router = new Router();
     final Environment environment;
     final Rpc rpc;
@@ -165,7 +168,8 @@ final class ServerProcess {
                 getListenAddress(options.getHttpPort()),
                 tls.map(TransportConfig.Tls::serverContext).orElse(null),
                 router,
-                authenticator));
+                authenticator,
+                statementBudget));
     }
 
     InetSocketAddress getListenAddress(int port) {

@@ -2,43 +2,62 @@ package io.cinder.server.http;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.StatementBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 
-/// Collects a request body in memory, up to a limit.
+/// Collects a request body in memory, up to a limit and within the budget of the process.
 final class BodyCollector implements BodyListener {
     private final HttpExchange exchange;
     private final int maxBodyBytes;
-    private final Runnable onComplete;
+    private final StatementBudget.Reservation reservation;
+    private final Runnable handler;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-    BodyCollector(HttpExchange exchange, int maxBodyBytes, Runnable onComplete) {
+    /// `handler` runs on a virtual thread once the body is complete.
+    BodyCollector(HttpExchange exchange, int maxBodyBytes, StatementBudget budget, Runnable handler) {
         this.exchange = exchange;
         this.maxBodyBytes = maxBodyBytes;
-        this.onComplete = onComplete;
+        this.reservation = budget.openReservation();
+        this.handler = handler;
     }
 
     @Override
     public void onContent(ByteBuf content) {
-        if (body.size() + content.readableBytes() > maxBodyBytes) {
-            exchange.sendError(new CinderException(
+        int sizeBytes = body.size() + content.readableBytes();
+        if (sizeBytes > maxBodyBytes) {
+            refuseRequest(new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The request body exceeds the limit of %d bytes".formatted(maxBodyBytes)));
-        } else {
+            return;
+        }
+        try {
+            reservation.setSizeBytes(sizeBytes);
             body.writeBytes(ByteBufUtil.getBytes(content));
+        } catch (CinderException error) {
+            refuseRequest(error);
         }
     }
 
     @Override
     public void onEnd() {
         exchange.setBody(body.toByteArray());
-        onComplete.run();
+        Thread.startVirtualThread(() -> {
+            try (reservation) {
+                handler.run();
+            }
+        });
     }
 
     @Override
     public void onTruncated() {
-        exchange.sendError(new CinderException(
+        refuseRequest(new CinderException(
                 ErrorCode.INVALID_ARGUMENT, "The request body is truncated after %d bytes".formatted(body.size())));
+    }
+
+    private void refuseRequest(CinderException error) {
+        reservation.close();
+        exchange.sendError(error);
     }
 }

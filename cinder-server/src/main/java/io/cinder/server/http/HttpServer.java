@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.transport.Sockets;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -39,8 +40,12 @@ public final class HttpServer implements AutoCloseable {
 
     /// Listens on `address`, with TLS unless `tlsContext` is null.
     public HttpServer(
-            InetSocketAddress address, @Nullable SslContext tlsContext, Router router, Authenticator authenticator) {
-        this.dispatcher = new RequestDispatcher(router, authenticator);
+            InetSocketAddress address,
+            @Nullable SslContext tlsContext,
+            Router router,
+            Authenticator authenticator,
+            StatementBudget budget) {
+        this.dispatcher = new RequestDispatcher(router, authenticator, budget);
         this.tlsContext = tlsContext;
         ChannelFuture bind = new ServerBootstrap()
                 .group(ioThreads)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -24,11 +25,13 @@ final class RequestDispatcher {
 
     private final Router router;
     private final Authenticator authenticator;
+    private final StatementBudget budget;
     private volatile boolean draining;
 
-    RequestDispatcher(Router router, Authenticator authenticator) {
+    RequestDispatcher(Router router, Authenticator authenticator, StatementBudget budget) {
         this.router = router;
         this.authenticator = authenticator;
+        this.budget = budget;
     }
 
     /// Makes every later response close its connection, so that clients move to another node.
@@ -145,9 +148,8 @@ final class RequestDispatcher {
         }
     }
 
-    private static void collectBody(Route route, HttpExchange exchange, int maxBodyBytes) {
-        exchange.readBody(new BodyCollector(
-                exchange, maxBodyBytes, () -> Thread.startVirtualThread(() -> runHandler(route, exchange))));
+    private void collectBody(Route route, HttpExchange exchange, int maxBodyBytes) {
+        exchange.readBody(new BodyCollector(exchange, maxBodyBytes, budget, () -> runHandler(route, exchange)));
     }
 
     private static void runHandler(Route route, HttpExchange exchange) {

@@ -2,6 +2,7 @@ package io.cinder.server.mysql;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.sql.Session;
 import io.cinder.server.sql.SessionVariables;
 import io.cinder.server.sql.StatementResult;
@@ -32,13 +33,21 @@ final class MysqlCommandLoop {
     private final ResponseWriter responses;
     private final StatementService statements;
     private final Session session;
-    private final PreparedStatements preparedStatements = new PreparedStatements();
+    private final StatementBudget requestBudget;
+    private final PreparedStatements preparedStatements;
 
-    MysqlCommandLoop(PacketChannel channel, StatementService statements, Session session) {
+    MysqlCommandLoop(
+            PacketChannel channel,
+            StatementService statements,
+            Session session,
+            StatementBudget requestBudget,
+            PreparedStatements preparedStatements) {
         this.channel = channel;
         this.responses = new ResponseWriter(channel, session.getVariables()::isAutocommit);
         this.statements = statements;
         this.session = session;
+        this.requestBudget = requestBudget;
+        this.preparedStatements = preparedStatements;
     }
 
     /// Confirms the login, then serves commands until the client quits.
@@ -52,12 +61,12 @@ final class MysqlCommandLoop {
         while (true) {
             channel.flush();
             channel.setTimeouts(variables.getIdleTimeout(), variables.getWriteTimeout());
-            ByteBuf request = channel.readPacket(SessionVariables.MAX_STATEMENT_BYTES);
-            int command = request.readUnsignedByte();
-            if (command == COM_QUIT) {
-                return;
-            }
-            try {
+            try (StatementBudget.Reservation reservation = requestBudget.openReservation()) {
+                ByteBuf request = channel.readPacket(SessionVariables.MAX_STATEMENT_BYTES, reservation::setSizeBytes);
+                int command = request.readUnsignedByte();
+                if (command == COM_QUIT) {
+                    return;
+                }
                 executeCommand(command, request);
             } catch (CinderException error) {
                 // The user was dropped, or its password changed.

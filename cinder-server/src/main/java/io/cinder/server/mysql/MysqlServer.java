@@ -3,9 +3,11 @@ package io.cinder.server.mysql;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.sql.Session;
 import io.cinder.server.sql.SessionRegistry;
+import io.cinder.server.sql.SessionVariables;
 import io.cinder.server.sql.StatementService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -38,6 +40,9 @@ public final class MysqlServer implements Closeable {
     private final @Nullable SSLSocketFactory tlsFactory;
     private final StatementService statements;
     private final Authenticator authenticator;
+    private final StatementBudget requestBudget;
+    /// Separate, because connection pools hold their prepared statements indefinitely.
+    private final StatementBudget preparedBudget = StatementBudget.createForHeap(SessionVariables.MAX_STATEMENT_BYTES);
     private final Set<PacketChannel> channels = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
@@ -47,11 +52,13 @@ public final class MysqlServer implements Closeable {
             InetSocketAddress address,
             @Nullable SSLSocketFactory tlsFactory,
             StatementService statements,
-            Authenticator authenticator)
+            Authenticator authenticator,
+            StatementBudget requestBudget)
             throws IOException {
         this.tlsFactory = tlsFactory;
         this.statements = statements;
         this.authenticator = authenticator;
+        this.requestBudget = requestBudget;
         try {
             listener.bind(address, MAX_CONNECTIONS);
         } catch (IOException failure) {
@@ -108,8 +115,9 @@ public final class MysqlServer implements Closeable {
         MysqlHandshake.Login login =
                 new MysqlHandshake(channel, tlsFactory).authenticateClient(sessionId, authenticator);
         Session session = sessions.openSession(sessionId, login.account(), channel.getClientAddress(), channel::close);
-        try {
-            new MysqlCommandLoop(channel, statements, session).serveCommands(login.databaseName());
+        try (StatementBudget.Reservation reservation = preparedBudget.openReservation()) {
+            new MysqlCommandLoop(channel, statements, session, requestBudget, new PreparedStatements(reservation))
+                    .serveCommands(login.databaseName());
         } finally {
             sessions.closeSession(session);
         }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,19 +53,46 @@ final class PacketChannel {
     }
 
     ByteBuf readPacket(int maxBytes) throws IOException {
+        return readPacket(maxBytes, _ -> {});
+    }
+
+    /// Passes the size of the packet to `reserveBytes` before it allocates memory. If that throws, or the size exceeds
+    /// `maxBytes`, it skips the packet first, because clients read an error only after they have sent everything.
+    ByteBuf readPacket(int maxBytes, IntConsumer reserveBytes) throws IOException {
         ByteBuf result = Unpooled.buffer(0);
         int length = MAX_PAYLOAD_BYTES;
         while (length == MAX_PAYLOAD_BYTES) {
-            ByteBuf header = Unpooled.wrappedBuffer(readFully(HEADER_BYTES));
-            length = header.readUnsignedMediumLE();
-            sequenceNumber = header.readUnsignedByte() + 1;
-            if (result.readableBytes() + length > maxBytes) {
-                throw new CinderException(
-                        ErrorCode.LIMIT_EXCEEDED, "The packet exceeds the limit of %d bytes".formatted(maxBytes));
+            length = readPayloadLength();
+            int sizeBytes = result.readableBytes() + length;
+            try {
+                if (sizeBytes > maxBytes) {
+                    throw new CinderException(
+                            ErrorCode.LIMIT_EXCEEDED, "The packet exceeds the limit of %d bytes".formatted(maxBytes));
+                }
+                reserveBytes.accept(sizeBytes);
+            } catch (CinderException error) {
+                skipPacket(length);
+                throw error;
             }
             result.writeBytes(readFully(length));
         }
         return result;
+    }
+
+    private void skipPacket(int firstPayloadLength) throws IOException {
+        int length = firstPayloadLength;
+        while (length == MAX_PAYLOAD_BYTES) {
+            socket.getInputStream().skipNBytes(length);
+            length = readPayloadLength();
+        }
+        socket.getInputStream().skipNBytes(length);
+    }
+
+    private int readPayloadLength() throws IOException {
+        ByteBuf header = Unpooled.wrappedBuffer(readFully(HEADER_BYTES));
+        int length = header.readUnsignedMediumLE();
+        sequenceNumber = header.readUnsignedByte() + 1;
+        return length;
     }
 
     private byte[] readFully(int length) throws IOException {

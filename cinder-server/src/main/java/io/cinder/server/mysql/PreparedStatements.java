@@ -2,6 +2,7 @@ package io.cinder.server.mysql;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.sql.SessionVariables;
 import io.cinder.server.sql.StatementService;
 import io.cinder.sql.statement.StatementTemplate;
@@ -24,6 +25,7 @@ final class PreparedStatements {
     private static final int MAX_PARAMETER_COUNT = 0xFFFF;
 
     private final Map<Integer, Statement> statements = new HashMap<>();
+    private final StatementBudget.Reservation reservation;
     private int lastStatementId;
     /// Statement text and long data.
     private long retainedBytes;
@@ -34,7 +36,9 @@ final class PreparedStatements {
         final int[] parameterTypes;
 
         final Map<Integer, ByteArrayOutputStream> longData = new HashMap<>();
-        boolean longDataDropped;
+
+        @Nullable
+        CinderException longDataError;
 
         Statement(StatementTemplate template) {
             this.template = template;
@@ -42,13 +46,16 @@ final class PreparedStatements {
         }
     }
 
+    PreparedStatements(StatementBudget.Reservation reservation) {
+        this.reservation = reservation;
+    }
+
     /// Returns the statement ID.
     int addStatement(StatementTemplate template) {
-        if (statements.size() >= MAX_STATEMENT_COUNT
-                || template.getParameterCount() > MAX_PARAMETER_COUNT
-                || !reserveBytes(template.getTextLength())) {
+        if (statements.size() >= MAX_STATEMENT_COUNT || template.getParameterCount() > MAX_PARAMETER_COUNT) {
             throw createLimitError();
         }
+        setRetainedBytes(retainedBytes + template.getTextLength());
         statements.put(++lastStatementId, new Statement(template));
         return lastStatementId;
     }
@@ -60,13 +67,14 @@ final class PreparedStatements {
         if (statement == null || parameterIndex >= statement.parameterTypes.length) {
             return;
         }
-        if (reserveBytes(request.readableBytes())) {
+        try {
+            setRetainedBytes(retainedBytes + request.readableBytes());
             statement
                     .longData
                     .computeIfAbsent(parameterIndex, _ -> new ByteArrayOutputStream())
                     .writeBytes(Payload.readBytes(request, request.readableBytes()));
-        } else {
-            statement.longDataDropped = true;
+        } catch (CinderException error) {
+            statement.longDataError = error;
         }
     }
 
@@ -76,8 +84,8 @@ final class PreparedStatements {
         // Skips the cursor flags and the iteration count. A client that gets no cursor reads the rows directly.
         request.skipBytes(1 + Integer.BYTES);
         try {
-            if (statement.longDataDropped) {
-                throw createLimitError();
+            if (statement.longDataError != null) {
+                throw statement.longDataError;
             }
             return statement.template.bindParameters(readParameters(statement, request));
         } catch (IllegalArgumentException | DateTimeException failure) {
@@ -114,13 +122,13 @@ final class PreparedStatements {
         Statement statement = statements.remove(statementId);
         if (statement != null) {
             clearLongData(statement);
-            retainedBytes -= statement.template.getTextLength();
+            setRetainedBytes(retainedBytes - statement.template.getTextLength());
         }
     }
 
     void closeAllStatements() {
         statements.clear();
-        retainedBytes = 0;
+        setRetainedBytes(0);
     }
 
     private Statement getStatement(int statementId) {
@@ -132,17 +140,17 @@ final class PreparedStatements {
     }
 
     private void clearLongData(Statement statement) {
-        statement.longData.values().forEach(data -> retainedBytes -= data.size());
+        statement.longData.values().forEach(data -> setRetainedBytes(retainedBytes - data.size()));
         statement.longData.clear();
-        statement.longDataDropped = false;
+        statement.longDataError = null;
     }
 
-    private boolean reserveBytes(int byteCount) {
-        boolean available = retainedBytes + byteCount <= SessionVariables.MAX_STATEMENT_BYTES;
-        if (available) {
-            retainedBytes += byteCount;
+    private void setRetainedBytes(long sizeBytes) {
+        if (sizeBytes > SessionVariables.MAX_STATEMENT_BYTES) {
+            throw createLimitError();
         }
-        return available;
+        reservation.setSizeBytes(sizeBytes);
+        retainedBytes = sizeBytes;
     }
 
     private static CinderException createLimitError() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.PasswordHash;
 import io.netty.buffer.ByteBuf;
@@ -43,12 +44,13 @@ class HttpServerTest {
             "secret",
             _ -> CompletableFuture.completedFuture(Optional.empty()));
 
+    private final StatementBudget budget = new StatementBudget(HttpLimits.MAX_BUFFERED_BODY_BYTES);
     private final Router router = new Router();
     private final BlockingQueue<Upload> uploads = new LinkedBlockingQueue<>();
 
     @AutoClose
-    private final HttpServer server =
-            new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, router, AUTHENTICATOR);
+    private final HttpServer server = new HttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, router, AUTHENTICATOR, budget);
 
     /// Pauses after the first byte of the body, until the test resumes it.
     private static final class Upload implements BodyListener {
@@ -132,9 +134,37 @@ class HttpServerTest {
 
     @Test
     void refusesBufferedBodyOverTheLimit() throws IOException {
-        int length = HttpLimits.MAX_BUFFERED_BODY_BYTES + 1;
+        assertThat(postBody(HttpLimits.MAX_BUFFERED_BODY_BYTES + 1)).startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void refusesOnlyLargeBodiesWhileOthersHoldTheBudget() throws IOException {
+        try (StatementBudget.Reservation others = budget.openReservation()) {
+            others.setSizeBytes(HttpLimits.MAX_BUFFERED_BODY_BYTES + StatementBudget.UNCOUNTED_BYTES);
+            assertThat(postBody(StatementBudget.UNCOUNTED_BYTES + 1))
+                    .startsWith("HTTP/1.1 503")
+                    .contains("OVERLOADED");
+            assertThat(postBody(StatementBudget.UNCOUNTED_BYTES)).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void releasesTheBudgetAfterRefusedCompleteAndTruncatedBodies() throws Exception {
+        int maxLength = HttpLimits.MAX_BUFFERED_BODY_BYTES;
+        assertThat(postBody(maxLength + 1)).startsWith("HTTP/1.1 413");
+        assertThat(postBody(1 << 20)).startsWith("HTTP/1.1 200");
+        String chunks = "Transfer-Encoding: chunked\r\n\r\n10000\r\n" + "x".repeat(0x10000) + "\r\nzz\r\n";
+        assertThat(exchangeText("POST /echo/a HTTP/1.1\r\n" + CREDENTIALS + chunks))
+                .contains("truncated");
+        // A handler releases its reservation after it has sent the response.
+        while (!postBody(maxLength).startsWith("HTTP/1.1 200")) {
+            Thread.sleep(100);
+        }
+    }
+
+    private String postBody(int length) throws IOException {
         String head = "POST /echo/a HTTP/1.1\r\n" + CREDENTIALS + CLOSE + "Content-Length: " + length + "\r\n\r\n";
-        assertThat(exchangeText(head + "x".repeat(length))).startsWith("HTTP/1.1 413");
+        return exchangeText(head + "x".repeat(length));
     }
 
     @Test

@@ -1,16 +1,17 @@
-package io.cinder.tests.operations;
+package io.cinder.tests.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -22,14 +23,17 @@ class MonitoringFilesTest {
     private static final Pattern METRIC_NAME = Pattern.compile("\\b(cinder|jvm|process)_\\w*[a-z]\\b");
 
     @Test
-    void nameOnlyMetricsThatTheProcessesExport(TestCluster cluster) throws IOException {
+    void nameOnlyMetricsThatTheProcessesExport(TestCluster cluster) throws Exception {
         // A metric with labels appears with its first sample.
         cluster.createDatabase("CREATE TABLE sales (id INT)", "INSERT INTO sales VALUES (1)", "SELECT * FROM sales");
         Set<String> exportedNames = new HashSet<>();
-        for (LocalProcess process : cluster.getLocalCluster().getProcesses()) {
-            exportedNames.addAll(findMetricNames(process.getHttpClient()
-                    .sendRequest(RawRequest.ofGet("/metrics"), TestCluster.TIMEOUT)
-                    .body()));
+        try (var broker = new KafkaBroker();
+                var topic = new TopicFixture(cluster, broker, 1, Map.of())) {
+            topic.createJob("", TopicFixture.FROM_BEGINNING);
+            Waits.waitUntil("a node exports the metrics of the routine load", TestCluster.TIMEOUT, () -> {
+                exportedNames.addAll(scrapeMetricNames(cluster));
+                return exportedNames.contains("cinder_routine_load_lag");
+            });
         }
         for (String file : List.of(
                 "deploy/prometheus/alerts.yml",
@@ -41,6 +45,16 @@ class MonitoringFilesTest {
                     .isNotEmpty()
                     .allMatch(exportedNames::contains);
         }
+    }
+
+    private static Set<String> scrapeMetricNames(TestCluster cluster) {
+        Set<String> exportedNames = new HashSet<>();
+        for (LocalProcess process : cluster.getLocalCluster().getProcesses()) {
+            exportedNames.addAll(findMetricNames(process.getHttpClient()
+                    .sendRequest(RawRequest.ofGet("/metrics"), TestCluster.TIMEOUT)
+                    .body()));
+        }
+        return exportedNames;
     }
 
     private static List<String> findMetricNames(String text) {
