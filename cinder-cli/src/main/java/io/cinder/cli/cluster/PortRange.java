@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
 /// A process's ports are unbound while it restarts. So the reservation is a socket on the last port of each process's
 /// block, which the process does not use.
 public final class PortRange implements Closeable {
-    /// The range ends below the ports that Linux and macOS assign to outgoing connections.
-    private static final int MIN_PORT = 20_000;
+    /// The range ends below the ports of outgoing connections, which start at 16,384 on some hosts.
+    private static final int MIN_PORT = 10_000;
 
-    private static final int MAX_PORT = 32_000;
+    private static final int MAX_PORT = 16_380;
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final int BLOCK_SIZE = ClusterInitializer.PORTS_PER_PROCESS;
 
