@@ -108,11 +108,13 @@ final class FaultInjector {
         cluster.launchAll();
     }
 
-    /// Leaves one node running, then loses its disk, and with it any load that committed without a majority.
+    /// Pauses two nodes, then loses the disk of a third, and with it any load that committed without a majority.
+    /// With more paused, some tablets would have no running replica, and even such a load could not commit.
     private void loseMinority() {
-        LocalProcess victim = drawProcess(cluster.getNodes());
-        List<LocalProcess> others =
-                cluster.getNodes().stream().filter(node -> !node.equals(victim)).toList();
+        List<LocalProcess> nodes = new ArrayList<>(cluster.getNodes());
+        Collections.shuffle(nodes, random);
+        LocalProcess victim = nodes.removeLast();
+        List<LocalProcess> others = nodes.subList(0, ReadWorkload.REPLICA_COUNT - 1);
         others.forEach(LocalProcess::pause);
 
         holdFault(FaultKind.LOSE_MINORITY, List.of(victim), false);
