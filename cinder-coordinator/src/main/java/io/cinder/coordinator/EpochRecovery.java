@@ -15,7 +15,7 @@ import java.util.List;
 ///
 /// Nodes may hold IDs and versions that those entries assigned. So the new epoch voids every incarnation, allocates
 /// IDs from a new range, and records each tablet's version, above which a node must discard what it holds.
-public final class EpochRecovery {
+final class EpochRecovery {
     @TypeId(209)
     record StartEpoch() implements Command<Empty> {}
 

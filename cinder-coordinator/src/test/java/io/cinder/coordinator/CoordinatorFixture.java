@@ -177,16 +177,8 @@ final class CoordinatorFixture {
     static CommitTransaction acknowledgeBy(CommitTransaction commit, List<ScriptedNode> acknowledgers) {
         var allTablets = new BitSet();
         allTablets.set(0, commit.tablets().size());
-        return new CommitTransaction(
-                commit.transactionId(),
-                commit.tableId(),
-                commit.label(),
-                commit.schemaVersion(),
-                commit.fingerprint(),
-                commit.counters(),
-                commit.tablets(),
-                acknowledgers.stream()
-                        .map(node -> new CommitTransaction.Acknowledgement(node.incarnation, allTablets))
-                        .toList());
+        return commit.withAcknowledgements(acknowledgers.stream()
+                .map(node -> new CommitTransaction.Acknowledgement(node.incarnation, allTablets))
+                .toList());
     }
 }

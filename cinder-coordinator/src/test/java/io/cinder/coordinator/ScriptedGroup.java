@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -117,23 +116,13 @@ final class ScriptedGroup {
         public CompletableFuture<Void> confirmLeadership() {
             var confirmation = new CompletableFuture<Void>();
             members.get(memberIndex).process().getEnvironment().scheduler().schedule(Duration.ofMillis(1), () -> {
-                if (isLeader()) {
+                if (memberIndex == leaderIndex) {
                     confirmation.complete(null);
                 } else {
                     confirmation.completeExceptionally(new CinderException(ErrorCode.NOT_LEADER, "Not the leader"));
                 }
             });
             return confirmation;
-        }
-
-        @Override
-        public boolean isLeader() {
-            return memberIndex == leaderIndex;
-        }
-
-        @Override
-        public Optional<Address> findLeaderAddress() {
-            return Optional.of(getLeader().process().getAddress());
         }
     }
 }

@@ -3,6 +3,7 @@ package io.cinder.storage;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
@@ -81,7 +82,7 @@ final class PrepareHandler {
                 fetches.add(fetcher.fetchPart(request.transactionId(), confirmation));
             }
         }
-        return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new));
+        return Futures.allOf(fetches);
     }
 
     private List<Prepare.ConfirmedTablet> confirmParts(Prepare request) {

@@ -2,6 +2,7 @@ package io.cinder.cli.bench;
 
 import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.support.RawResponse;
+import io.cinder.cli.support.Waits;
 import io.cinder.cli.workload.DashboardQuery;
 import io.cinder.cli.workload.RequestSample;
 import io.cinder.cli.workload.RequestSamples;
@@ -75,7 +76,7 @@ record BenchContext(
             long startNanos = System.nanoTime();
             recovery.run();
             requireLocalCluster().waitUntilCaughtUp();
-            report.addWithMaximum("catchUpSeconds", (System.nanoTime() - startNanos) / 1e9, MAX_CATCH_UP_SECONDS);
+            report.addWithMaximum("catchUpSeconds", Waits.getSecondsSince(startNanos), MAX_CATCH_UP_SECONDS);
         }
     }
 
@@ -86,7 +87,7 @@ record BenchContext(
             long startNanos = System.nanoTime();
             RawResponse response = target.sendQuery(query, index, OptionalInt.empty(), options.requestTimeout)
                     .requireSuccess("Query " + query);
-            samples.add(new RequestSample(startNanos, startNanos, response.endNanos(), 0, 0));
+            samples.add(RequestSample.ofInterval(startNanos, response.endNanos()));
         }
         return new RequestSamples(samples.subList(QUERY_WARMUP_COUNT, samples.size())).getPercentileMillis(50);
     }

@@ -201,6 +201,6 @@ final class ControlPlaneCommand extends BaseCommand {
     private double measureRestartSeconds(LocalCluster cluster, ControlTraffic traffic) {
         long startNanos = System.nanoTime();
         traffic.runDuring(loadsPerSecond, snapshotsPerSecond, cluster::start);
-        return (System.nanoTime() - startNanos) / 1e9;
+        return Waits.getSecondsSince(startNanos);
     }
 }

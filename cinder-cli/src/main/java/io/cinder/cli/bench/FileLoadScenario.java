@@ -2,6 +2,7 @@ package io.cinder.cli.bench;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.cinder.cli.support.Waits;
 import io.cinder.cli.workload.BodyFormat;
 import io.cinder.cli.workload.SalesFiles;
 import io.cinder.cli.workload.SalesTable;
@@ -78,7 +79,7 @@ record FileLoadScenario(BenchContext context) {
         try (beside) {
             long startNanos = System.nanoTime();
             megabytesPerSecond =
-                    files.loadInto(context.database(), table, files.getFileCount()) / getSecondsSince(startNanos);
+                    files.loadInto(context.database(), table, files.getFileCount()) / Waits.getSecondsSince(startNanos);
         }
         table.checkAllReplicas();
         BenchReport report = context.report();
@@ -99,7 +100,7 @@ record FileLoadScenario(BenchContext context) {
         double initialCpuSeconds = context.monitor().fetchAllMetrics().getCpuSeconds();
         long startNanos = System.nanoTime();
         double megabytes = load.applyAsDouble(table);
-        double seconds = getSecondsSince(startNanos);
+        double seconds = Waits.getSecondsSince(startNanos);
         checkState(
                 context.monitor().waitUntilSettled(), "The cluster did not settle after loading table=%s", tableName);
         double cpuSeconds = context.monitor().fetchAllMetrics().getCpuSeconds() - initialCpuSeconds;
@@ -125,9 +126,5 @@ record FileLoadScenario(BenchContext context) {
                 Long.MAX_VALUE);
         traffic.startQueries(context.options().queriesPerSecond);
         return traffic;
-    }
-
-    private static double getSecondsSince(long startNanos) {
-        return (System.nanoTime() - startNanos) / 1e9;
     }
 }

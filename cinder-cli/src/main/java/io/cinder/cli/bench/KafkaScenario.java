@@ -107,7 +107,7 @@ record KafkaScenario(BenchContext context) {
                                 && KafkaFeed.coversOffsets(
                                         offsets, appends.element().offsets())) {
                             long appendNanos = appends.remove().nanoTime();
-                            samples.add(new RequestSample(appendNanos, appendNanos, System.nanoTime(), 0, 0));
+                            samples.add(RequestSample.ofInterval(appendNanos, System.nanoTime()));
                         }
                         return samples.size() == appendCount;
                     });
@@ -131,7 +131,7 @@ record KafkaScenario(BenchContext context) {
         initialCpuSeconds = readSettledCpuSeconds();
         long startNanos = System.nanoTime();
         drainBacklog(producer.feed);
-        context.report().addFigure("drainMbPerSecond", backlogMegabytes / ((System.nanoTime() - startNanos) / 1e9));
+        context.report().addFigure("drainMbPerSecond", backlogMegabytes / Waits.getSecondsSince(startNanos));
         context.report()
                 .addWithMinimum(
                         "drainMbPerCpuSecond",
@@ -167,7 +167,7 @@ record KafkaScenario(BenchContext context) {
         producer.sendRows();
         producer.sendRows();
         producer.feed.waitUntilLoaded(DRAIN_TIMEOUT);
-        context.report().addWithMaximum("resumeSeconds", (System.nanoTime() - startNanos) / 1e9, 5);
+        context.report().addWithMaximum("resumeSeconds", Waits.getSecondsSince(startNanos), 5);
         cluster.start();
     }
 

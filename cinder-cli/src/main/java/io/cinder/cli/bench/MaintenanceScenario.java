@@ -85,7 +85,7 @@ record MaintenanceScenario(BenchContext context) {
             report.addFigure("healthyPushP99Ms", traffic.getPushes().getPercentileMillis(99));
             startNanos = System.nanoTime();
             change.accept(cluster);
-            report.addFigure(durationName, (System.nanoTime() - startNanos) / 1e9);
+            report.addFigure(durationName, Waits.getSecondsSince(startNanos));
         }
         RequestSamples pushes = traffic.getPushes().selectOverlapping(startNanos, Long.MAX_VALUE);
         report.addFigure("pushP99Ms", pushes.getPercentileMillis(99));

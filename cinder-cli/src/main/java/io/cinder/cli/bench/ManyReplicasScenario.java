@@ -36,7 +36,7 @@ record ManyReplicasScenario(BenchContext context) {
         long startNanos = System.nanoTime();
         context.requireLocalCluster().start();
         coldTable.checkAllReplicas();
-        report.addWithMaximum("restartToFullReadSeconds", (System.nanoTime() - startNanos) / 1e9, MAX_RESTART_SECONDS);
+        report.addWithMaximum("restartToFullReadSeconds", Waits.getSecondsSince(startNanos), MAX_RESTART_SECONDS);
         context.reportPeakMemory();
     }
 

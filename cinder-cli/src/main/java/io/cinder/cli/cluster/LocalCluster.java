@@ -63,7 +63,6 @@ public final class LocalCluster {
         return directory;
     }
 
-    /// Returns the URLs of all nodes and the credentials of user root.
     /// Returns the directory under which the nodes read `file://` paths.
     public Path getImportDirectory() {
         try {
@@ -76,6 +75,7 @@ public final class LocalCluster {
         }
     }
 
+    /// Returns the URLs of all nodes and the credentials of user root.
     public ClientConfig getClientConfig() {
         return ClientConfig.of(getNodes().stream().map(LocalProcess::getHttpUrl).toList(), user, password);
     }

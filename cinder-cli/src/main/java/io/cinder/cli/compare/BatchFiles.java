@@ -4,6 +4,7 @@ import io.cinder.cli.cluster.Directories;
 import io.cinder.cli.workload.BodyFormat;
 import io.cinder.cli.workload.SalesBatch;
 import io.cinder.cli.workload.SalesGenerator;
+import io.cinder.cli.workload.SalesTotal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class BatchFiles implements AutoCloseable {
     private final Path directory;
     private final List<Path> files = new ArrayList<>();
     private long sizeBytes;
-    private Totals totals = Totals.ZERO;
+    private SalesTotal totals = SalesTotal.ZERO;
 
     BatchFiles(Workload workload, long seed, Engine duckDb) throws IOException {
         directory = Files.createTempDirectory("cinder-batches-");
@@ -35,7 +36,7 @@ final class BatchFiles implements AutoCloseable {
                 batch.getBody().get(body);
                 Files.write(salesFile, body);
             }
-            totals = totals.add(Totals.readTotals(duckDb, salesReader));
+            totals = totals.plus(duckDb.readTotal(salesReader));
             Path file = directory.resolve(index + "." + workload.encoding().fileExtension);
             if (workload.isPlainSales()) {
                 Files.move(salesFile, file);
@@ -70,7 +71,7 @@ final class BatchFiles implements AutoCloseable {
         return sizeBytes / 1e6;
     }
 
-    Totals getTotals() {
+    SalesTotal getTotals() {
         return totals;
     }
 

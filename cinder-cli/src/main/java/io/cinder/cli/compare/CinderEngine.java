@@ -63,7 +63,7 @@ final class CinderEngine implements Engine {
             request = request.withHeader(header.getKey(), header.getValue());
         }
         long startNanos = System.nanoTime();
-        return new RequestSample(startNanos, startNanos, sendRequest(request).endNanos(), 0, 0);
+        return RequestSample.ofInterval(startNanos, sendRequest(request).endNanos());
     }
 
     @Override

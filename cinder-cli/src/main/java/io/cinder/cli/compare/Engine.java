@@ -1,6 +1,9 @@
 package io.cinder.cli.compare;
 
+import io.cinder.cli.workload.DashboardQuery;
 import io.cinder.cli.workload.RequestSample;
+import io.cinder.cli.workload.SalesTotal;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -28,10 +31,16 @@ interface Engine extends AutoCloseable {
     @Override
     void close();
 
+    default SalesTotal readTotal(String table) {
+        List<String> row =
+                executeStatement(DashboardQuery.GRAND_TOTAL.formatSql(table)).getFirst();
+        return SalesTotal.of(Long.parseLong(row.getFirst()), new BigDecimal(row.getLast()));
+    }
+
     default RequestSample timeStatement(String sql) {
         long startNanos = System.nanoTime();
         executeStatement(sql);
-        return new RequestSample(startNanos, startNanos, System.nanoTime(), 0, 0);
+        return RequestSample.ofInterval(startNanos, System.nanoTime());
     }
 
     /// Totals since the engine started.

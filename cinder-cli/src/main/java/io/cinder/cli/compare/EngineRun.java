@@ -6,6 +6,7 @@ import io.cinder.cli.support.TaskGroup;
 import io.cinder.cli.workload.DashboardQuery;
 import io.cinder.cli.workload.RequestSample;
 import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.SalesTotal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -32,8 +33,7 @@ record EngineRun(Engine engine, Workload workload, BatchFiles files) {
         engine.waitUntilSettled();
         Engine.Usage after = engine.measureUsage();
 
-        Totals totals =
-                tables.stream().map(table -> Totals.readTotals(engine, table)).reduce(Totals.ZERO, Totals::add);
+        SalesTotal totals = tables.stream().map(engine::readTotal).reduce(SalesTotal.ZERO, SalesTotal::plus);
         checkState(
                 totals.equals(files.getTotals()),
                 "%s holds %s, expected %s",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.cli.cluster.Directories;
+import io.cinder.cli.cluster.ProcessStatistics;
 import io.cinder.cli.support.JsonText;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
@@ -82,7 +83,7 @@ final class PeerShell implements AutoCloseable {
     }
 
     double getCpuSeconds() {
-        return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+        return ProcessStatistics.getCpuSeconds(process.pid());
     }
 
     Path getDataDirectory() {

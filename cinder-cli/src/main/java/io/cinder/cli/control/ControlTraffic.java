@@ -112,8 +112,7 @@ public final class ControlTraffic {
             long scheduledNanos = startNanos + (long) (index * 1e9 / requestsPerSecond);
             Waits.sleepUntil(scheduledNanos);
             return fleet.callNode(index, request)
-                    .thenRun(() ->
-                            samples.add(new RequestSample(scheduledNanos, scheduledNanos, System.nanoTime(), 0, 0)));
+                    .thenRun(() -> samples.add(RequestSample.ofInterval(scheduledNanos, System.nanoTime())));
         });
     }
 

@@ -35,6 +35,10 @@ public final class Waits {
         return true;
     }
 
+    public static double getSecondsSince(long nanoTime) {
+        return (System.nanoTime() - nanoTime) / 1e9;
+    }
+
     public static void sleepUntil(long nanoTime) {
         sleepFor(Duration.ofNanos(nanoTime - System.nanoTime()));
     }

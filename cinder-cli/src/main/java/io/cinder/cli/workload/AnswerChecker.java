@@ -34,7 +34,7 @@ final class AnswerChecker {
         }
 
         private SalesTotal getTotal(int slot) {
-            return slot < rowCounts.length ? new SalesTotal(rowCounts[slot], amountCents[slot]) : new SalesTotal(0, 0);
+            return slot < rowCounts.length ? new SalesTotal(rowCounts[slot], amountCents[slot]) : SalesTotal.ZERO;
         }
     }
 

@@ -1,12 +1,10 @@
 package io.cinder.cli.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cinder.cli.support.JsonText;
 import io.cinder.cli.support.Waits;
 import io.cinder.client.CinderClient;
 import io.cinder.client.SqlResult;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +19,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /// A temporary topic, its producer, and the routine load that consumes it into a table. Thread-safe.
 public final class KafkaFeed implements AutoCloseable {
-    private static final ObjectMapper JSON = new ObjectMapper();
-
     private final CinderClient client;
     private final String database;
     private final String topic = "cinder-" + UUID.randomUUID();
@@ -81,16 +77,12 @@ public final class KafkaFeed implements AutoCloseable {
         SqlResult result = client.executeQuery(database, "SHOW ROUTINE LOAD FOR feed");
         int columnIndex =
                 result.columns().stream().map(SqlResult.Field::name).toList().indexOf("NextOffsets");
-        try {
-            JsonNode offsets =
-                    JSON.readTree(String.valueOf(result.rows().getFirst().get(columnIndex)));
-            return IntStream.range(0, sentCounts.length)
-                    .mapToLong(partition ->
-                            offsets.required(Integer.toString(partition)).asLong())
-                    .toArray();
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+        JsonNode offsets =
+                JsonText.parseValue(String.valueOf(result.rows().getFirst().get(columnIndex)), JsonNode.class);
+        return IntStream.range(0, sentCounts.length)
+                .mapToLong(partition ->
+                        offsets.required(Integer.toString(partition)).asLong())
+                .toArray();
     }
 
     /// Waits until the records sent so far are visible.

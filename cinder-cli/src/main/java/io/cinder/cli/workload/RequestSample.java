@@ -6,6 +6,11 @@ package io.cinder.cli.workload;
 /// @param failureCount attempts that failed; a push then had one more, and a query is not retried
 public record RequestSample(
         long scheduledNanos, long lastAttemptNanos, long endNanos, int failureCount, int bodyBytes) {
+    /// Returns the sample of a request that succeeded at its first attempt, and whose body size is not measured.
+    public static RequestSample ofInterval(long startNanos, long endNanos) {
+        return new RequestSample(startNanos, startNanos, endNanos, 0, 0);
+    }
+
     public double getLatencyMillis() {
         return (endNanos - scheduledNanos) / 1e6;
     }

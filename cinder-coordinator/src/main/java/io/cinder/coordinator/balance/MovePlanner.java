@@ -34,7 +34,7 @@ final class MovePlanner {
     private final TabletDirectory tablets;
     private final int maxIncomingPerNode;
     private final boolean degraded;
-    private final Multiset<NodeId> incomingCounts = HashMultiset.create();
+    private final Multiset<NodeId> incomingCounts;
     private final Map<NodeId, Integer> pendingCountChanges = new HashMap<>();
     private final List<Command<?>> moves = new ArrayList<>();
 
@@ -42,10 +42,10 @@ final class MovePlanner {
         this.nodes = nodes;
         this.tablets = tablets;
         this.maxIncomingPerNode = maxIncomingPerNode;
+        incomingCounts = tablets.countIncomingReplicas();
         for (TabletState tablet : tablets.getMovingTablets()) {
             TabletPlacement.Incoming incoming = tablet.getPlacement().incoming();
             if (incoming != null) {
-                incomingCounts.add(incoming.holder().nodeId());
                 changeCount(incoming.replacedNodeId(), -1);
             }
             tablet.getPlacement()

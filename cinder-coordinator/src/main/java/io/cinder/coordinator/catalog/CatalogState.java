@@ -6,6 +6,8 @@ import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.metadata.Catalog;
@@ -63,6 +65,13 @@ public final class CatalogState {
     public Optional<TableState> findTable(TableId tableId) {
         return Optional.ofNullable(tables.get(tableId))
                 .filter(table -> !table.getStored().dropped());
+    }
+
+    /// Throws `TABLE_NOT_FOUND` if the table is dropped.
+    public TableState getTable(TableId tableId) {
+        return findTable(tableId)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND, "The table with tableId=%s does not exist".formatted(tableId)));
     }
 
     public void addDatabase(String name) {

@@ -1,7 +1,8 @@
 package io.cinder.coordinator.consensus;
 
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
+import static io.cinder.core.codec.StoredFormats.computeChecksum;
+
+import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.DiskFile;
 import java.io.Closeable;
@@ -10,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /// An append-only file of checksummed blocks, format version 1. Integers are big-endian. It is for one thread.
@@ -67,19 +67,13 @@ final class BlockFile implements Closeable {
     static Contents readFile(Disk disk, String name, int magic) throws IOException {
         ByteBuffer bytes;
         try (DiskFile file = disk.openFile(name)) {
-            bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            file.readFully(0, bytes);
+            bytes = file.readAllBytes();
         }
         if (!hasValidHeader(bytes, 0) || bytes.getInt(0) != magic) {
             return new Contents(List.of(), true);
         }
         int formatVersion = bytes.getInt(Integer.BYTES);
-        if (formatVersion != FORMAT_VERSION) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "File '%s' has formatVersion=%d, but this release reads %d"
-                            .formatted(name, formatVersion, FORMAT_VERSION));
-        }
+        StoredFormats.checkVersion("path=" + name, formatVersion, FORMAT_VERSION);
         List<ByteBuffer> payloads = new ArrayList<>();
         int offset = HEADER_BYTES;
         for (ByteBuffer payload = findPayload(bytes, offset); payload != null; payload = findPayload(bytes, offset)) {
@@ -132,12 +126,6 @@ final class BlockFile implements Closeable {
             return null;
         }
         ByteBuffer payload = bytes.slice(offset + HEADER_BYTES, bytes.getInt(offset));
-        return computeChecksum(payload.duplicate()) == bytes.getInt(offset + Integer.BYTES) ? payload : null;
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
+        return computeChecksum(payload) == bytes.getInt(offset + Integer.BYTES) ? payload : null;
     }
 }

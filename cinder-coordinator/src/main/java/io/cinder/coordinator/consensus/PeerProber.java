@@ -1,5 +1,6 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,12 +34,12 @@ final class PeerProber {
         var probe =
                 new MemberStatus.Probe(local.cluster(), Map.of(local.address(), local.getIncarnation(local.address())));
         List<MemberStatus> replies = new ArrayList<>();
-        CompletableFuture<?>[] calls = addresses.stream()
+        List<CompletableFuture<Void>> calls = addresses.stream()
                 .filter(address -> !address.equals(local.address()))
                 .map(address ->
                         context.rpc().call(address, probe, PROBE_TIMEOUT).thenAccept(replies::add))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(calls).handle((_, _) -> {
+                .toList();
+        return Futures.allOf(calls).handle((_, _) -> {
             replies.forEach(this::addMembers);
             return replies;
         });

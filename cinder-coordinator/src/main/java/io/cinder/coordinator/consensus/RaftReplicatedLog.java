@@ -9,7 +9,6 @@ import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.rpc.Rpc;
-import io.cinder.protocol.transport.Address;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +75,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         if (!session.get().isElectionAllowed()) {
             return Optional.of("Catching up with the other coordinators");
         }
-        return findLeaderAddress().isEmpty() ? Optional.of("No leader is known") : Optional.empty();
+        return session.get().isLeaderKnown() ? Optional.empty() : Optional.of("No leader is known");
     }
 
     /// Completes if this member can never join, as with the disk of another member or cluster.
@@ -94,14 +93,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         return CompletableFuture.allOf(callLeader(RaftSession::confirmLeadership));
     }
 
-    @Override
     public boolean isLeader() {
         return lifecycle.findSession().filter(RaftSession::isLeader).isPresent();
-    }
-
-    @Override
-    public Optional<Address> findLeaderAddress() {
-        return lifecycle.findSession().flatMap(RaftSession::findLeader).map(GroupMember::address);
     }
 
     private <T> CompletableFuture<T> callLeader(Function<RaftSession, CompletableFuture<T>> call) {

@@ -151,8 +151,8 @@ final class RaftSession implements RaftExecutor.Listener {
         return stateMachine.isLeader();
     }
 
-    Optional<GroupMember> findLeader() {
-        return Optional.ofNullable((GroupMember) node.getLeaderEndpoint());
+    boolean isLeaderKnown() {
+        return node.getLeaderEndpoint() != null;
     }
 
     GroupMember getLocalMember() {

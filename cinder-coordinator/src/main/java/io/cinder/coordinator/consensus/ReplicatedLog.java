@@ -1,7 +1,5 @@
 package io.cinder.coordinator.consensus;
 
-import io.cinder.protocol.transport.Address;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// One member's handle on the coordinator group. All calls and completions are on the event loop.
@@ -14,9 +12,4 @@ public interface ReplicatedLog {
     /// Completes once a quorum has confirmed, after this call, that this member leads, and its state machine has
     /// applied every entry committed before the call. Fails with `NOT_LEADER`.
     CompletableFuture<Void> confirmLeadership();
-
-    boolean isLeader();
-
-    /// Returns the member that this one believes to lead.
-    Optional<Address> findLeaderAddress();
 }

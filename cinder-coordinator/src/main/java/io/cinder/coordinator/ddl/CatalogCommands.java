@@ -13,6 +13,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.Values;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
@@ -22,11 +23,8 @@ import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /// Applies DDL. Each command validates everything before its first change.
 public final class CatalogCommands {
@@ -176,7 +174,6 @@ public final class CatalogCommands {
     private static String formatKey(long key) {
         return key == Partitioning.DEFAULT_PARTITION_KEY
                 ? "NULL"
-                : LocalDateTime.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(key), 0, ZoneOffset.UTC)
-                        .toString();
+                : Values.decodeDateTime(key).toString();
     }
 }

@@ -35,10 +35,7 @@ public final class SchemaChanges {
     }
 
     private void alterColumns(AlterColumns command) {
-        TableState table = catalog.findTable(command.tableId())
-                .orElseThrow(() -> new CinderException(
-                        ErrorCode.TABLE_NOT_FOUND,
-                        "The table with tableId=%s was dropped".formatted(command.tableId())));
+        TableState table = catalog.getTable(command.tableId());
         TableDefinition current = table.getDescriptor().definition();
         TableSchema schema = current.schema();
         Map<String, String> properties = new TreeMap<>(current.properties());

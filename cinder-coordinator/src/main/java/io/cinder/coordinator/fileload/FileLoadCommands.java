@@ -126,7 +126,7 @@ public final class FileLoadCommands {
     }
 
     private void submitJob(SubmitFileLoad command) {
-        TableState table = transactionCommands.getTable(command.begin().tableId());
+        TableState table = catalog.getTable(command.begin().tableId());
         for (FileLoadJob job : jobs.getRunningJobs()) {
             FileLoadJob.Definition running = job.getDefinition();
             if (running.table().databaseId().equals(table.getDescriptor().databaseId())
@@ -176,8 +176,7 @@ public final class FileLoadCommands {
     }
 
     private void createPartitions(FileLoadJob job) {
-        TableState table =
-                transactionCommands.getTable(job.getDefinition().table().id());
+        TableState table = catalog.getTable(job.getDefinition().table().id());
         List<Long> missingKeys = job.collectPartitionKeys().stream()
                 .filter(key -> table.findPartition(key).isEmpty())
                 .toList();

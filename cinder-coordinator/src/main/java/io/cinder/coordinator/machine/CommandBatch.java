@@ -1,8 +1,7 @@
 package io.cinder.coordinator.machine;
 
 import io.cinder.core.codec.RecordCodec;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
+import io.cinder.core.codec.StoredFormats;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -32,11 +31,7 @@ record CommandBatch(
     }
 
     static CommandBatch decodeEntry(byte[] entry) {
-        if (entry[0] != FORMAT_VERSION) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "A log entry has formatVersion=%d, expected %d".formatted(entry[0], FORMAT_VERSION));
-        }
+        StoredFormats.checkVersion("a log entry", entry[0], FORMAT_VERSION);
         return CODEC.decode(ByteBuffer.wrap(entry, 1, entry.length - 1));
     }
 }

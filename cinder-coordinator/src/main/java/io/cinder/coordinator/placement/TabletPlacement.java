@@ -54,6 +54,10 @@ public record TabletPlacement(
         return current.stream().map(Holder::nodeId).toList();
     }
 
+    public List<NodeId> getIncomingNodeIds() {
+        return incoming == null ? List.of() : List.of(incoming.holder().nodeId());
+    }
+
     public List<NodeId> getHolderNodeIds() {
         return getHolders().stream().map(Holder::nodeId).toList();
     }
@@ -63,10 +67,7 @@ public record TabletPlacement(
     }
 
     public TabletDescriptor toDescriptor() {
-        return new TabletDescriptor(
-                tabletId,
-                getCurrentNodeIds(),
-                incoming == null ? List.of() : List.of(incoming.holder().nodeId()));
+        return new TabletDescriptor(tabletId, getCurrentNodeIds(), getIncomingNodeIds());
     }
 
     /// Starts a move. An outgoing replica on the target node becomes the incoming one.

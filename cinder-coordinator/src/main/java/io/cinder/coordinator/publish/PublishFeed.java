@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 /// the binding records instead, so nothing here waits for a node.
 public final class PublishFeed {
     /// An event, and the entry that caused it.
-    public record Item(NodeId nodeId, EntryStamp stamp, PublishEvent event) {}
+    record Item(NodeId nodeId, EntryStamp stamp, PublishEvent event) {}
 
     private static final class NodeFeed {
         private final Deque<Item> items = new ArrayDeque<>();
@@ -56,7 +56,7 @@ public final class PublishFeed {
     }
 
     /// Returns the node's events after `afterIndex` in order, or nothing if some of them may have been evicted.
-    public Optional<List<Item>> findItemsAfter(NodeId nodeId, long afterIndex) {
+    Optional<List<Item>> findItemsAfter(NodeId nodeId, long afterIndex) {
         NodeFeed feed = nodeFeeds.get(nodeId);
         if (afterIndex < startIndex || (feed != null && afterIndex < feed.evictedThroughIndex)) {
             return Optional.empty();

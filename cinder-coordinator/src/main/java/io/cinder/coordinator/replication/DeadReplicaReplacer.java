@@ -60,7 +60,7 @@ public final class DeadReplicaReplacer implements LeaderTask {
         }
         var commands = new ArrayList<Command<?>>();
         var placers = new HashMap<PartitionId, ReplicaPlacer>();
-        Multiset<NodeId> incomingCounts = countIncomingReplicas();
+        Multiset<NodeId> incomingCounts = tablets.countIncomingReplicas();
         var throttled = new ArrayList<Candidate>();
         for (int count = 0; count < MAX_CANDIDATES_PER_PASS && !candidates.isEmpty(); count++) {
             Candidate candidate = candidates.remove();
@@ -127,17 +127,6 @@ public final class DeadReplicaReplacer implements LeaderTask {
         return tablet.getPlacement().getHolders().stream()
                 .filter(holder -> nodes.getNode(holder.nodeId()).isAlive())
                 .count();
-    }
-
-    private Multiset<NodeId> countIncomingReplicas() {
-        Multiset<NodeId> counts = HashMultiset.create();
-        for (TabletState tablet : tablets.getMovingTablets()) {
-            TabletPlacement.Incoming incoming = tablet.getPlacement().incoming();
-            if (incoming != null) {
-                counts.add(incoming.holder().nodeId());
-            }
-        }
-        return counts;
     }
 
     /// A node's incoming replicas count like replicas of the partition, which spreads the copying over all nodes.

@@ -51,12 +51,8 @@ final class JobCommands {
     }
 
     private void createJob(CreateRoutineLoad command) {
-        DatabaseId databaseId = catalog.findTable(command.tableId())
-                .orElseThrow(() -> new CinderException(
-                        ErrorCode.TABLE_NOT_FOUND,
-                        "The table with tableId=%s was dropped".formatted(command.tableId())))
-                .getDescriptor()
-                .databaseId();
+        DatabaseId databaseId =
+                catalog.getTable(command.tableId()).getDescriptor().databaseId();
         if (jobs.streamActiveJobs()
                 .anyMatch(job -> job.name().equalsIgnoreCase(command.name()) && jobs.isInDatabase(job, databaseId))) {
             throw new CinderException(

@@ -9,7 +9,6 @@ import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
-import io.cinder.core.id.TableId;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
@@ -58,7 +57,7 @@ public final class TransactionCommands {
 
     public BeginTransaction.Response beginTransaction(BeginTransaction command) {
         nodes.checkCurrent(command.loader());
-        TableState table = getTable(command.tableId());
+        TableState table = catalog.getTable(command.tableId());
         DatabaseId databaseId = table.getDescriptor().databaseId();
         Optional<CommittedLoad> committed =
                 Optional.ofNullable(command.label()).flatMap(label -> labels.findLoad(databaseId, label));
@@ -109,7 +108,7 @@ public final class TransactionCommands {
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.TRANSACTION_ABORTED,
                         "transactionId=%s is no longer open".formatted(command.transactionId())));
-        TableState table = getTable(transaction.request().tableId());
+        TableState table = catalog.getTable(transaction.request().tableId());
         List<Long> missingKeys = command.partitionKeys().stream()
                 .distinct()
                 .filter(key -> table.findPartition(key).isEmpty())
@@ -142,11 +141,5 @@ public final class TransactionCommands {
                 .filter(transaction -> !transactions.isAwaitingClient(transaction))
                 .ifPresent(transaction -> transactions.abortTransaction(transaction, command.reason()));
         return Empty.INSTANCE;
-    }
-
-    public TableState getTable(TableId tableId) {
-        return catalog.findTable(tableId)
-                .orElseThrow(() -> new CinderException(
-                        ErrorCode.TABLE_NOT_FOUND, "The table with tableId=%s does not exist".formatted(tableId)));
     }
 }

@@ -64,7 +64,7 @@ public final class TwoPhaseCommands {
     private BeginTwoPhase.Response beginTransaction(BeginTwoPhase command) {
         BeginTransaction begin = command.begin();
         nodes.checkCurrent(begin.loader());
-        TableDescriptor table = commands.getTable(begin.tableId()).getDescriptor();
+        TableDescriptor table = statuses.catalog().getTable(begin.tableId()).getDescriptor();
         Optional<TransactionStatus> holder =
                 statuses.findLabelHolder(table.databaseId(), requireNonNull(begin.label()));
         if (holder.isPresent()) {

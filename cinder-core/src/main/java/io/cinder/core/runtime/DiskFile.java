@@ -9,6 +9,12 @@ public interface DiskFile extends Closeable {
     /// Fills `target`, or throws `EOFException`.
     void readFully(long position, ByteBuffer target) throws IOException;
 
+    default ByteBuffer readAllBytes() throws IOException {
+        ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(getSizeBytes()));
+        readFully(0, contents);
+        return contents.clear();
+    }
+
     /// Writes all of `source`. Until [#sync], power loss may keep any part of it.
     void writeFully(long position, ByteBuffer source) throws IOException;
 

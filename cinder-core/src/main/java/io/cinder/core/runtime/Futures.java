@@ -1,6 +1,7 @@
 package io.cinder.core.runtime;
 
 import io.cinder.core.error.CinderException;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -15,6 +16,11 @@ public final class Futures {
     public static <T extends @Nullable Object> CompletableFuture<T> callOnEventLoop(
             Scheduler scheduler, Supplier<CompletableFuture<T>> operation) {
         return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, scheduler);
+    }
+
+    /// Completes after all of `futures`, even if one fails earlier. It fails if any of them did.
+    public static CompletableFuture<Void> allOf(Collection<? extends CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
     }
 
     /// Blocks for the result of `future`, or throws its failure as a `CinderException`. Not for the event loop.

@@ -1,6 +1,7 @@
 package io.cinder.load.push;
 
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transaction.BeginTransaction.Attempt;
@@ -51,7 +52,6 @@ final class AttemptTracker {
                                 }
                             })));
         }
-        return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> completeAttempts);
+        return Futures.allOf(probes).handle((_, _) -> completeAttempts);
     }
 }

@@ -56,7 +56,7 @@ final class ScanExecution {
     }
 
     CompletableFuture<Page> start(ScanRequest.Start request, ReplicaReader replicas) {
-        currentPage = waitForAll(request.tablets().stream()
+        currentPage = Futures.allOf(request.tablets().stream()
                         .map(tablet -> replicas.openSnapshot(tablet.tabletId(), tablet.version(), request.timeout())
                                 .thenApply(snapshot -> tablets.add(new OpenTablet(tablet.tabletId(), snapshot))))
                         .toList())
@@ -136,12 +136,7 @@ final class ScanExecution {
     /// Also waits for the parts that are added meanwhile.
     private CompletableFuture<Void> waitForParts(int firstIndex) {
         return firstIndex == pageParts.size()
-                ? waitForAll(pageParts)
+                ? Futures.allOf(pageParts)
                 : pageParts.get(firstIndex).handle((_, _) -> firstIndex + 1).thenCompose(this::waitForParts);
-    }
-
-    /// The result is completed only after all futures are, even if one fails.
-    private static CompletableFuture<Void> waitForAll(List<? extends CompletableFuture<?>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -84,7 +84,7 @@ final class TableRead {
                         tablet, replicaChooser.apply(tablet), partition.tabletVersions()[bucketIndex]));
             }
         }
-        continueWith(CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new)), _ -> checkRows(rows));
+        continueWith(Futures.allOf(scans), _ -> checkRows(rows));
     }
 
     private CompletableFuture<Void> scanTablet(TabletDescriptor tablet, NodeId nodeId, long version) {

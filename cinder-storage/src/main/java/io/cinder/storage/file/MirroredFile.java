@@ -1,8 +1,9 @@
 package io.cinder.storage.file;
 
+import static io.cinder.core.codec.StoredFormats.computeChecksum;
+
 import io.cinder.core.codec.RecordCodec;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
+import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.DiskFile;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,7 +91,8 @@ public final class MirroredFile<T> {
         ByteBuffer contents = ByteBuffer.allocate(HEADER_BYTES + recordBytes.remaining() + Integer.BYTES);
         contents.putInt(MAGIC).putInt(FORMAT_VERSION).putLong(generation).putInt(recordBytes.remaining());
         contents.put(recordBytes.duplicate());
-        return contents.putInt(computeChecksum(contents, contents.position())).flip();
+        return contents.putInt(computeChecksum(contents.slice(0, contents.position())))
+                .flip();
     }
 
     private void writeCopy(String path, ByteBuffer contents) throws IOException {
@@ -113,10 +114,9 @@ public final class MirroredFile<T> {
         try (DiskFile file = disk.openFile(path)) {
             // A killed process may have left these bytes in the page cache only.
             file.sync();
-            contents = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            file.readFully(0, contents);
+            contents = file.readAllBytes();
         }
-        Optional<Copy> copy = parseCopy(path, contents.clear());
+        Optional<Copy> copy = parseCopy(path, contents);
         if (copy.isEmpty()) {
             LOG.warn("Ignoring path={}: it is incomplete or corrupt", path);
         }
@@ -133,22 +133,11 @@ public final class MirroredFile<T> {
         if (lengthBytes < 0
                 || lengthBytes > contents.remaining() - Integer.BYTES
                 || contents.getInt(HEADER_BYTES + lengthBytes)
-                        != computeChecksum(contents, HEADER_BYTES + lengthBytes)) {
+                        != computeChecksum(contents.slice(0, HEADER_BYTES + lengthBytes))) {
             return Optional.empty();
         }
-        if (formatVersion != FORMAT_VERSION) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "Cannot read path=%s: formatVersion=%d, supported=%d"
-                            .formatted(path, formatVersion, FORMAT_VERSION));
-        }
+        StoredFormats.checkVersion("path=" + path, formatVersion, FORMAT_VERSION);
         return Optional.of(new Copy(path, generation, contents.slice(HEADER_BYTES, lengthBytes)));
-    }
-
-    private static int computeChecksum(ByteBuffer contents, int lengthBytes) {
-        var checksum = new CRC32C();
-        checksum.update(contents.slice(0, lengthBytes));
-        return (int) checksum.getValue();
     }
 
     private record Copy(String path, long generation, ByteBuffer recordBytes) {}

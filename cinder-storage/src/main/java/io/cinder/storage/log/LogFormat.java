@@ -1,7 +1,8 @@
 package io.cinder.storage.log;
 
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
+import static io.cinder.core.codec.StoredFormats.computeChecksum;
+
+import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.replica.PartId;
@@ -12,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.zip.CRC32C;
 
 /// Segment log file, format version 1. Integers are big-endian.
 ///
@@ -39,7 +39,8 @@ final class LogFormat {
                 .putInt(MAGIC)
                 .putInt(FORMAT_VERSION)
                 .putLong(salt);
-        return header.putInt(computeChecksum(header, 0, header.position())).flip();
+        return header.putInt(computeChecksum(header.slice(0, header.position())))
+                .flip();
     }
 
     static int computeRecordSize(List<Prepare.PendingSegment> segments) {
@@ -70,7 +71,7 @@ final class LogFormat {
                     new StoredSegment(logFile.file(), contents.position(), sizeBytes)));
             contents.put(segment.bytes().duplicate());
         }
-        contents.putInt(startOffset, computeChecksum(contents, startOffset + Integer.BYTES, contents.position()));
+        contents.putInt(startOffset, computeRecordChecksum(contents, startOffset, contents.position() - startOffset));
         return logged;
     }
 
@@ -87,8 +88,7 @@ final class LogFormat {
             if (recordSalt != salt.getAsLong()
                     || lengthBytes < RECORD_HEADER_BYTES
                     || lengthBytes > contents.limit() - recordOffset
-                    || checksum
-                            != computeChecksum(contents, recordOffset + Integer.BYTES, recordOffset + lengthBytes)) {
+                    || checksum != computeRecordChecksum(contents, recordOffset, lengthBytes)) {
                 break;
             }
             recordOffset += lengthBytes;
@@ -116,21 +116,14 @@ final class LogFormat {
         }
         int formatVersion = contents.getInt();
         long salt = contents.getLong();
-        if (contents.getInt() != computeChecksum(contents, 0, HEADER_BYTES - Integer.BYTES)) {
+        if (contents.getInt() != computeChecksum(contents.slice(0, HEADER_BYTES - Integer.BYTES))) {
             return OptionalLong.empty();
         }
-        if (formatVersion != FORMAT_VERSION) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "Cannot read path=%s: formatVersion=%d, supported=%d"
-                            .formatted(file.getPath(), formatVersion, FORMAT_VERSION));
-        }
+        StoredFormats.checkVersion("path=" + file.getPath(), formatVersion, FORMAT_VERSION);
         return OptionalLong.of(salt);
     }
 
-    private static int computeChecksum(ByteBuffer contents, int startOffset, int endOffset) {
-        var checksum = new CRC32C();
-        checksum.update(contents.slice(startOffset, endOffset - startOffset));
-        return (int) checksum.getValue();
+    private static int computeRecordChecksum(ByteBuffer contents, int recordOffset, int lengthBytes) {
+        return computeChecksum(contents.slice(recordOffset + Integer.BYTES, lengthBytes - Integer.BYTES));
     }
 }

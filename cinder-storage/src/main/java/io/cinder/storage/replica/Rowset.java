@@ -9,8 +9,6 @@ import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// Segments that together hold every row of some versions of one tablet. Immutable and thread-safe.
@@ -76,19 +74,7 @@ public final class Rowset {
 
     /// Returns the transaction and the total row count of each visible version, ascending. It blocks.
     public List<SegmentVersion> readVersions() {
-        Map<Long, SegmentVersion> totals = new TreeMap<>();
-        for (SegmentSelection selection : openSegments()) {
-            for (SegmentVersion entry : selection.segment().readVersions()) {
-                if (versions.contains(entry.version())) {
-                    totals.merge(
-                            entry.version(),
-                            entry,
-                            (total, added) -> new SegmentVersion(
-                                    total.version(), total.transactionId(), total.rowCount() + added.rowCount()));
-                }
-            }
-        }
-        return List.copyOf(totals.values());
+        return SegmentSelection.readVersions(openSegments());
     }
 
     /// Keeps the segments readable until [#unpin]. The rowset must be installed or pinned already.

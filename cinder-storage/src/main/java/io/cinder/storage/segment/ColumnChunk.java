@@ -130,7 +130,7 @@ public final class ColumnChunk {
             return;
         }
         for (int code = 0; code < decoded.getEntryCount(); code++) {
-            target.addEntry(decoded.getBytes(), decoded.getOffsets()[code], decoded.getLength(code));
+            target.copyEntry(decoded, code);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import com.google.common.primitives.Ints;
+import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
@@ -66,12 +67,7 @@ record SegmentFooter(
                     "Invalid segment trailer: magic=%08x, footerLength=%d, sizeBytes=%d"
                             .formatted(magic, footerLength, sizeBytes));
         }
-        if (formatVersion != SegmentFormat.VERSION) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "Cannot read segment: formatVersion=%d, supportedVersion=%d"
-                            .formatted(formatVersion, SegmentFormat.VERSION));
-        }
+        StoredFormats.checkVersion("a segment", formatVersion, SegmentFormat.VERSION);
         return footerLength;
     }
 

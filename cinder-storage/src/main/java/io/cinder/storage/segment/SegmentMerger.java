@@ -13,10 +13,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// Merges segments into one that stores each row's version. Holds scratch memory; one thread at a time may use it.
@@ -71,7 +69,7 @@ public final class SegmentMerger {
             flushOutput(output);
         } while (!unfinished.isEmpty());
 
-        List<SegmentVersion> versions = collectVersions(inputs);
+        List<SegmentVersion> versions = SegmentSelection.readVersions(inputs);
         long expectedRowCount =
                 versions.stream().mapToLong(SegmentVersion::rowCount).sum();
         // The output replaces its inputs, so a miscount here would lose or double rows for good.
@@ -154,27 +152,5 @@ public final class SegmentMerger {
     private void flushOutput(SegmentOutput output) throws IOException {
         output.write(encoded.getContents());
         encoded.setPosition(0);
-    }
-
-    /// A load with several segments for the tablet contributes one version to several inputs.
-    private static List<SegmentVersion> collectVersions(List<SegmentSelection> inputs) {
-        Map<Long, SegmentVersion> versions = new TreeMap<>();
-        for (SegmentSelection input : inputs) {
-            for (SegmentVersion entry : input.segment().readVersions()) {
-                if (input.versions().contains(entry.version())) {
-                    versions.merge(entry.version(), entry, SegmentMerger::addRowCounts);
-                }
-            }
-        }
-        return List.copyOf(versions.values());
-    }
-
-    private static SegmentVersion addRowCounts(SegmentVersion first, SegmentVersion second) {
-        checkState(
-                first.transactionId().equals(second.transactionId()),
-                "One version has two transactions: %s and %s",
-                first,
-                second);
-        return new SegmentVersion(first.version(), first.transactionId(), first.rowCount() + second.rowCount());
     }
 }

@@ -1,6 +1,14 @@
 package io.cinder.storage.segment;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.cinder.core.id.TransactionId;
 
 /// The rows that one load contributed to a segment.
-public record SegmentVersion(long version, TransactionId transactionId, long rowCount) {}
+public record SegmentVersion(long version, TransactionId transactionId, long rowCount) {
+    SegmentVersion addRows(SegmentVersion other) {
+        checkState(
+                transactionId.equals(other.transactionId), "One version has two transactions: %s and %s", this, other);
+        return new SegmentVersion(version, transactionId, rowCount + other.rowCount);
+    }
+}
