@@ -101,8 +101,6 @@ final class ChunkCache {
         return chunkBytes;
     }
 
-    private record Coverage(VersionSet versions, boolean coversAllRows) {}
-
     private record ChunkKey(int rowGroupIndex, int columnId) {}
 
     /// The chunks of one segment. A hit takes no lock; the cache's lock guards all changes.
@@ -111,22 +109,19 @@ final class ChunkCache {
         private final Map<ChunkKey, ColumnChunk> chunks = new ConcurrentHashMap<>(2);
         private long sizeBytes;
         private boolean isReleased;
-        private volatile @Nullable Coverage lastCoverage;
+        private volatile @Nullable VersionFilter lastFilter;
 
         private CachedSegment(Segment segment) {
             this.segment = segment;
         }
 
-        /// Unlike [SegmentSelection#coversAllRows], this is exact for a segment whose own versions have gaps.
-        boolean isCoveredBy(VersionSet versions) {
-            Coverage coverage = lastCoverage;
-            if (coverage == null || !coverage.versions().equals(versions)) {
-                coverage = new Coverage(
-                        versions,
-                        segment.readVersions().stream().allMatch(entry -> versions.contains(entry.version())));
-                lastCoverage = coverage;
+        VersionFilter getVersionFilter(VersionSet visibleVersions) {
+            VersionFilter filter = lastFilter;
+            if (filter == null || !filter.getVisibleVersions().equals(visibleVersions)) {
+                filter = new VersionFilter(segment, visibleVersions);
+                lastFilter = filter;
             }
-            return coverage.coversAllRows();
+            return filter;
         }
 
         ColumnChunk readChunk(int rowGroupIndex, Column column) {

@@ -143,17 +143,15 @@ final class SegmentReader {
         }
 
         private int selectVisibleRows(int selectedCount) {
-            if (selectedCount == 0 || selection.coversAllRows() || cachedSegment.isCoveredBy(selection.versions())) {
+            if (selectedCount == 0 || selection.coversAllRows()) {
+                return selectedCount;
+            }
+            VersionFilter filter = cachedSegment.getVersionFilter(selection.versions());
+            if (filter.acceptsAllRows()) {
                 return selectedCount;
             }
             readChunk(columns.size() - 1).decodeBlocks(firstBlock, blockCount, versions);
-            int visibleCount = 0;
-            for (int index = 0; index < selectedCount; index++) {
-                if (selection.versions().contains(versions.getValues()[selectedRows[index]])) {
-                    selectedRows[visibleCount++] = selectedRows[index];
-                }
-            }
-            return visibleCount;
+            return filter.selectRows(versions.getValues(), selectedRows, selectedCount);
         }
 
         private void decodeColumn(int columnIndex) {

@@ -65,8 +65,8 @@ class ChunkCacheTest {
     }
 
     @Test
-    void findsCoverageOfSegmentWithVersionGap() throws IOException {
-        List<SegmentSelection> inputs = Stream.of(1, 3)
+    void filtersVersionsOfSegmentWithGap() throws IOException {
+        List<SegmentSelection> inputs = Stream.of(1, 200)
                 .map(version -> new SegmentSelection(
                         first.segment().bindVersion(version, new TransactionId(version)), VersionSet.ALL))
                 .toList();
@@ -76,9 +76,14 @@ class ChunkCacheTest {
                 Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray()))), VersionSet.ALL);
         ChunkCache.CachedSegment segment =
                 cache.openTablet(new TabletId(1), List.of(merged)).getFirst();
-        assertThat(segment.isCoveredBy(VersionSet.ofRange(1, 1).union(VersionSet.ofRange(3, 3))))
+        assertThat(segment.getVersionFilter(VersionSet.ofRange(1, 1).union(VersionSet.ofRange(200, 200)))
+                        .acceptsAllRows())
                 .isTrue();
-        assertThat(segment.isCoveredBy(VersionSet.ofRange(1, 2))).isFalse();
+        VersionFilter filter = segment.getVersionFilter(VersionSet.ofRange(1, 199));
+        assertThat(filter.acceptsAllRows()).isFalse();
+        int[] rows = {0, 1, 2};
+        assertThat(filter.selectRows(new long[] {200, 1, 200}, rows, 3)).isEqualTo(1);
+        assertThat(rows).startsWith(1);
     }
 
     /// Reads all segments, and returns the chunk of the first.
