@@ -42,7 +42,8 @@ record MemberMetadata(
                 corrupt = true;
             }
         }
-        if (corrupt) {
+        // Without the last copy or any checkpoint, the first write never finished, so the disk is as good as empty.
+        if (corrupt && (disk.exists(FILE_NAMES.getLast()) || disk.exists(CheckpointDirectories.ROOT))) {
             throw new CinderException(
                     ErrorCode.CORRUPT_DATA,
                     "Files %s are corrupt; empty the data directory to catch up from the other coordinators"

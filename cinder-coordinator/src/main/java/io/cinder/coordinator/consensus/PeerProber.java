@@ -31,8 +31,9 @@ final class PeerProber {
     /// Returns the replies that arrive within the timeout.
     CompletableFuture<List<MemberStatus>> probePeers(MemberStatus local) {
         addMembers(local);
-        var probe =
-                new MemberStatus.Probe(local.cluster(), Map.of(local.address(), local.getIncarnation(local.address())));
+        // A running peer must learn of a higher incarnation that an earlier run of it announced, or its replies never
+        // count.
+        var probe = new MemberStatus.Probe(local.cluster(), local.incarnations());
         List<MemberStatus> replies = new ArrayList<>();
         List<CompletableFuture<Void>> calls = addresses.stream()
                 .filter(address -> !address.equals(local.address()))

@@ -10,6 +10,7 @@ import io.cinder.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,6 +211,41 @@ class RestartTest {
         links.healPartitions();
         assertThat(group.waitForLeader().getAppliedIndex()).isGreaterThanOrEqualTo(commitIndex);
         group.commitEntries(1);
+    }
+
+    @Test
+    void restartsPeersThatKnowHigherIncarnationOfRunningMember() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member running = group.listFollowers().getFirst();
+        List<Member> peers =
+                List.of(group.waitForLeader(), group.listFollowers().getLast());
+        network.isolate(running.getAddress());
+        var probeOfEarlierRun = new MemberStatus.Probe(null, Map.of(running.getAddress(), 1L << 50));
+        peers.forEach(peer -> simulation.await(peer.sendRequest(probeOfEarlierRun)));
+
+        peers.forEach(Member::restart);
+        network.healPartitions();
+
+        group.commitEntries(1);
+    }
+
+    @Test
+    void joinsWhenOnlyCopyOfInterruptedFirstMetadataWriteIsCorrupt() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member member = group.listFollowers().getFirst();
+        SimulatedDisk disk = member.process.getDisk();
+        for (int operationCount = 0;
+                !disk.listFiles().contains("member-0") || disk.listFiles().contains("member-1");
+                operationCount++) {
+            member.restartWithEmptyDisk();
+            member.process.killAfterDiskOperations(operationCount);
+            simulation.runUntil(() -> !member.process.isRunning());
+        }
+        disk.flipBit("member-0", 0);
+
+        member.restart();
+
+        group.waitUntilCaughtUp(member);
     }
 
     private static void assertUnavailable(Member member, String expectedReason) {

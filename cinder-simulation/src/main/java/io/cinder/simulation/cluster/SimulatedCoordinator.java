@@ -10,6 +10,8 @@ import io.cinder.coordinator.consensus.GroupSettings;
 import io.cinder.coordinator.consensus.RaftReplicatedLog;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -17,6 +19,7 @@ import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -89,5 +92,20 @@ public final class SimulatedCoordinator extends SimulatedServer {
         log.start();
         services = new Services(store, log, registry);
         exitWhenTerminated(log.getTermination());
+        watchForLostIdentity(log);
+    }
+
+    /// A coordinator without an identity stays up, and tells its operator what to do.
+    private void watchForLostIdentity(RaftReplicatedLog log) {
+        getProcess()
+                .getEnvironment()
+                .scheduler()
+                .schedule(
+                        Duration.ofSeconds(1),
+                        () -> log.findUnavailableReason()
+                                .filter(reason -> reason.contains("empty the data directory"))
+                                .ifPresentOrElse(
+                                        reason -> exitProcess(new CinderException(ErrorCode.CORRUPT_DATA, reason)),
+                                        () -> watchForLostIdentity(log)));
     }
 }
