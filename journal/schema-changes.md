@@ -25,3 +25,14 @@ This came from reading the merger before the feature was written; no run showed 
 ID can only come from a later version, so the merger refuses such an input, and the merge is retried later. A first
 draft of that refusal would have been counted as a disk failure, because storage treated every merge error other than
 corruption as one. A unit test covers the refusal. The cluster simulation does not change schemas.
+
+## The reverse hazard
+
+A review found the same race on the read side. A query takes its snapshot, the column is dropped, a merge removes it, and
+only then does the query open that tablet, as after a retry or behind a slow client. The absent column read as its
+default: a wrong answer with no error.
+
+Two checks need no format change, and neither is exact. Comparing with the segment's highest column ID misses the last
+column. Comparing with the node's schema misses a merge that was fetched from a peer before the publish arrived. So the
+footer now stores the next column ID of its writer's schema, usually one byte, which tells an added column from a
+dropped one. The merger's refusal uses the same number.

@@ -41,7 +41,7 @@ public final class BatchEncoder {
             }
             writer.startSegment();
             writer.writeRows(sorted, start, end);
-            writer.finishSegment(schema.columns(), List.of());
+            writer.finishSegment(schema.columns(), schema.getNextColumnId(), List.of());
             long partitionKey = partitions.getPartitionKey((int) (group / bucketCount));
             segments.add(new EncodedSegment(
                     partitionKey, (int) (group % bucketCount), end - start, ByteBuffer.wrap(output.copyContents())));

@@ -3,7 +3,8 @@ package io.cinder.storage.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -65,8 +66,8 @@ public final class Segment {
         return footer.rowCounts()[rowGroupIndex];
     }
 
-    int getMaxColumnId() {
-        return Ints.max(footer.columnIds());
+    int getNextColumnId() {
+        return footer.nextColumnId();
     }
 
     public int getRowGroupCount() {
@@ -160,6 +161,13 @@ public final class Segment {
                     column.type(),
                     rowCount,
                     requireNonNull(binding, "The segment is not bound").version());
+        }
+        if (column.id() < footer.nextColumnId()) {
+            // The reader's schema precedes the drop, so the default would replace values that its snapshot had.
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "Cannot read column '%s': it has been dropped, and compaction has removed its values"
+                            .formatted(column.name()));
         }
         String defaultValue = column.defaultValue();
         return ColumnChunk.ofConstant(

@@ -9,13 +9,15 @@ import java.nio.ByteBuffer;
 /// The decoded footer of a segment; see [SegmentFormat].
 ///
 /// @param chunkOffsets the start of each chunk, row group by row group, then the start of the version table
+/// @param nextColumnId that of the writer's schema; an absent column with a lower ID had been dropped
 record SegmentFooter(
         int[] columnIds,
         int[] rowCounts,
         long[] chunkOffsets,
         int versionTableLength,
         long minVersion,
-        long maxVersion) {
+        long maxVersion,
+        int nextColumnId) {
     /// One read covers the trailer and the footer of all but large or very wide segments.
     private static final int TAIL_READ_BYTES = 1024;
 
@@ -86,6 +88,12 @@ record SegmentFooter(
             }
         }
         return new SegmentFooter(
-                columnIds, rowCounts, chunkOffsets, input.readCount(), input.readVarint(), input.readVarint());
+                columnIds,
+                rowCounts,
+                chunkOffsets,
+                input.readCount(),
+                input.readVarint(),
+                input.readVarint(),
+                input.readCount());
     }
 }

@@ -78,7 +78,7 @@ public final class SegmentMerger {
                 "Merge wrote rowCount=%s, expectedRowCount=%s",
                 rowCount,
                 expectedRowCount);
-        writer.finishSegment(columns, storesVersions ? versions : List.of());
+        writer.finishSegment(columns, schema.getNextColumnId(), storesVersions ? versions : List.of());
         flushOutput(output);
         return versions;
     }
@@ -86,11 +86,11 @@ public final class SegmentMerger {
     /// Repair can deliver a version before the publish stream delivers the schema change that preceded it. A merge
     /// would then discard the added column as if it had been dropped.
     private static void checkSchemaIsCurrent(TableSchema schema, Segment segment) {
-        if (segment.getMaxColumnId() >= schema.getNextColumnId()) {
+        if (segment.getNextColumnId() > schema.getNextColumnId()) {
             throw new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE,
-                    "A segment has columnId=%d, which was added after schemaVersion=%d"
-                            .formatted(segment.getMaxColumnId(), schema.version()));
+                    "A segment with nextColumnId=%d has a column that was added after schemaVersion=%d"
+                            .formatted(segment.getNextColumnId(), schema.version()));
         }
     }
 

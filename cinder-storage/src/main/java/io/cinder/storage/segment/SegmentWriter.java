@@ -64,7 +64,7 @@ final class SegmentWriter {
     }
 
     /// Ends the segment. `versions` is empty for a load segment.
-    void finishSegment(List<Column> columns, List<SegmentVersion> versions) {
+    void finishSegment(List<Column> columns, int nextColumnId, List<SegmentVersion> versions) {
         int versionTableStart = output.getPosition();
         if (!versions.isEmpty()) {
             VersionTable.write(versions, output);
@@ -79,6 +79,7 @@ final class SegmentWriter {
         output.writeVarint((long) footerStart - versionTableStart);
         output.writeVarint(versions.isEmpty() ? 0 : versions.getFirst().version());
         output.writeVarint(versions.isEmpty() ? 0 : versions.getLast().version());
+        output.writeVarint(nextColumnId);
         output.writeChecksum(footerStart);
 
         int trailerStart = output.getPosition();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -43,17 +44,10 @@ class SegmentMergerTest {
         Column id = new Column(0, "id", DataType.INT, false);
         TableSchema before = new TableSchema(
                 1, List.of(id, new Column(1, "dropped", DataType.INT, false)), List.of(0), List.of(0), 1, null);
-        TableSchema after = new TableSchema(
-                2,
-                List.of(
-                        id,
-                        new Column(2, "channel", DataType.STRING, false, "store"),
-                        new Column(3, "note", DataType.STRING, true),
-                        new Column(4, "tax", DataType.ofDecimal(30, 2), false, "-1.50")),
-                List.of(0),
-                List.of(0),
-                1,
-                null);
+        TableSchema after = before.dropColumn(1)
+                .addColumn(new Column(0, "channel", DataType.STRING, false, "store"))
+                .addColumn(new Column(0, "note", DataType.STRING, true))
+                .addColumn(new Column(0, "tax", DataType.ofDecimal(30, 2), false, "-1.50"));
 
         Segment merged =
                 mergeSegments(after, List.of(encodeVersion(before, List.of(List.of(7, 8)), 1)), VersionSet.ALL);
@@ -74,6 +68,21 @@ class SegmentMergerTest {
             assertThatThrownBy(() -> mergeSegments(outdated, inputs, VersionSet.ALL))
                     .hasMessageContaining("was added after");
         }
+    }
+
+    @Test
+    void refusesToReadADroppedColumnAsItsDefault() throws IOException {
+        Column amount = new Column(1, "amount", DataType.INT, true);
+        var before = new TableSchema(
+                1, List.of(new Column(0, "id", DataType.INT, false), amount), List.of(0), List.of(0), 1, null);
+
+        Segment merged = mergeSegments(
+                before.dropColumn(amount.id()),
+                List.of(encodeVersion(before, List.of(List.of(7, 8)), 1)),
+                VersionSet.ALL);
+
+        assertThatThrownBy(() -> merged.readChunk(0, amount))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_NOT_AVAILABLE);
     }
 
     private void checkMerges(int seed, int maxRowsPerLoad) throws IOException {

@@ -42,7 +42,7 @@ class SegmentTest {
     private static final String VERSION_1_FIXTURE = """
             AAACAQEGAwNTS1UAA4CAgICAgIyYMICAgICA4MGCAgIvAQaAEwK+GlqgAIDYkpnzorIGwMea2BcCDQ0HAFxjsMe8cAEC8Qa5AwEJ
             AHID8bCzw4Tshpy/Aazc2aGCtoPOXwFAAAAAAAAAAAAsbjYksA2cX8FM5xIBBAABAAEBAgABCwtnaWZ0IHdyYXDDqQQHAAMHqz1X
-            kgQAAgQGAQMqGTQgAAAAejGRxxIAAAABAAAAQ1NFRw8Vdbo=
+            kgQAAgQGAQMqGTQgAAAABUmqMX0TAAAAAQAAAENTRUc/wQSL
             """;
 
     private final byte[] bytes = Base64.getMimeDecoder().decode(VERSION_1_FIXTURE);
