@@ -17,14 +17,11 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -118,15 +115,9 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     @Override
     public synchronized void verifyCheckpoint(String directory, Set<String> verifiedFiles) {
         checkState(!closed, "The store is closed");
-        try (RocksDB checkpoint = RocksDB.openReadOnly(
-                options.getDatabaseOptions(), resolvePath(directory), options.getColumnFamilies(), new ArrayList<>())) {
-            for (LiveFileMetaData file : checkpoint.getLiveFilesMetaData()) {
-                Path path = Path.of(file.path(), file.fileName());
-                if (!verifiedFiles.contains(String.valueOf(path.getFileName()))) {
-                    verifyTableFile(path);
-                }
-            }
-        } catch (RocksDBException failure) {
+        try {
+            RocksDbCheckpoint.verifyFiles(dataDirectory.resolve(directory), options, verifiedFiles);
+        } catch (IOException | RocksDBException failure) {
             throw translateFailure("verify", directory, failure);
         }
     }
@@ -152,7 +143,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     @Override
     public boolean isImmutableFile(String fileName) {
-        return fileName.endsWith(".sst");
+        return RocksDbCheckpoint.isTableFile(fileName);
     }
 
     /// Releases native memory, after the event loop has stopped.
@@ -162,14 +153,6 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         closeDatabase();
         writeOptions.close();
         options.close();
-    }
-
-    private static void verifyTableFile(Path path) throws RocksDBException {
-        try (var readerOptions = new Options();
-                var reader = new SstFileReader(readerOptions)) {
-            reader.open(path.toString());
-            reader.verifyChecksum();
-        }
     }
 
     private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {

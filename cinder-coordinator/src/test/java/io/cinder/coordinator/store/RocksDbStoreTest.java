@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.cinder.coordinator.store.KeyValueStore.Keyspace;
 import io.cinder.coordinator.store.KeyValueStore.Mutation;
+import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -71,15 +73,54 @@ class RocksDbStoreTest {
     void reportsCorruptionWhenCheckpointFileChanged(String namePart) throws IOException {
         putKeys(Keyspace.LABELS, 1);
         store.createCheckpoint("checkpoint");
-        Path file = MoreFiles.listFiles(directory.resolve("checkpoint")).stream()
-                .filter(path -> path.toString().contains(namePart))
-                .findFirst()
-                .orElseThrow();
+        Path file = findCheckpointFile(namePart);
         byte[] bytes = Files.readAllBytes(file);
         bytes[10] ^= 1;
         Files.write(file, bytes);
         assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint", Set.of()))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
+    void reportsCorruptionWhenCheckpointFileIsMissing(String namePart) throws IOException {
+        putKeys(Keyspace.LABELS, 1);
+        store.createCheckpoint("checkpoint");
+        Files.delete(findCheckpointFile(namePart));
+
+        assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint", Set.of()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
+    }
+
+    @Test
+    void losesNoKeySilentlyWhenManifestIsTruncated() throws IOException {
+        for (Keyspace keyspace : Keyspace.values()) {
+            putKeys(keyspace, 1);
+        }
+        store.createCheckpoint("checkpoint");
+        Path manifest = findCheckpointFile("MANIFEST");
+        byte[] bytes = Files.readAllBytes(manifest);
+
+        for (int lengthBytes = bytes.length - 1; lengthBytes >= 0; lengthBytes -= 16) {
+            Files.write(manifest, Arrays.copyOf(bytes, lengthBytes));
+            try {
+                store.verifyCheckpoint("checkpoint", Set.of());
+            } catch (CinderException failure) {
+                assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(ErrorCode.CORRUPT_DATA);
+                continue;
+            }
+            store.restoreCheckpoint("checkpoint");
+            assertThat(Keyspace.values())
+                    .as("lengthBytes=%d", lengthBytes)
+                    .allMatch(keyspace -> scanKeys(keyspace, 0, 255).equals(List.of(1)));
+        }
+    }
+
+    private Path findCheckpointFile(String namePart) throws IOException {
+        return MoreFiles.listFiles(directory.resolve("checkpoint")).stream()
+                .filter(path -> path.toString().contains(namePart))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void putKeys(Keyspace keyspace, int... keys) {
