@@ -96,6 +96,10 @@ final class ClusterInitializer {
         return node;
     }
 
+    static Path getDataDirectory(Path directory, String processName) {
+        return directory.resolve("data", processName);
+    }
+
     private static ClusterFile.Entry createEntry(Path directory, ProcessRole role, int number, int httpPort) {
         String name = role.getCommandName() + "-" + number;
         Integer mysqlPort = role == ProcessRole.NODE ? httpPort + MYSQL_PORT_OFFSET : null;
@@ -105,7 +109,7 @@ final class ClusterInitializer {
                 null,
                 httpPort,
                 mysqlPort,
-                directory.resolve("data", name).toString());
+                getDataDirectory(directory, name).toString());
     }
 
     private Map<String, String> addRoleSettings(ClusterFile.Entry process, Map<String, String> sharedSettings)

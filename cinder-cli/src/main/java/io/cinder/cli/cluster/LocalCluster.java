@@ -125,6 +125,7 @@ public final class LocalCluster {
     }
 
     public void launchAll() {
+        processes.forEach(this::checkDataWasNotMoved);
         processes.forEach(LocalProcess::launch);
     }
 
@@ -193,6 +194,18 @@ public final class LocalCluster {
             return countAliveNodes(status) == getNodes().size()
                     && status.path("laggingReplicaCount").asLong() == 0;
         });
+    }
+
+    /// The settings hold absolute paths, so a moved cluster would start empty, and a copy would use the original's
+    /// data.
+    private void checkDataWasNotMoved(LocalProcess process) {
+        Path dataDirectory = ClusterInitializer.getDataDirectory(directory, process.getName());
+        checkArgument(
+                dataDirectory.equals(process.getDataDirectory()) || Files.notExists(dataDirectory),
+                "The cluster in %s was moved or copied: %s would use dataDirectory=%s. Move it back, or replace the paths in cluster.json and conf/",
+                directory,
+                process,
+                process.getDataDirectory());
     }
 
     private void addProcess(ClusterFile.Entry entry) {

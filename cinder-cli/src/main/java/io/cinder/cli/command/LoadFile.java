@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 
 /// A file of `cinder load`, from which its label follows.
 record LoadFile(Path path) {
@@ -20,7 +21,8 @@ record LoadFile(Path path) {
     /// would make a rerun with a newer release load its files again.
     String deriveLabel(String table) throws IOException {
         String fileName = String.valueOf(path.getFileName());
-        Hasher hasher = Hashing.sha256().newHasher().putString(table + "/" + fileName + "/", UTF_8);
+        Hasher hasher =
+                Hashing.sha256().newHasher().putString(table.toLowerCase(Locale.ROOT) + "/" + fileName + "/", UTF_8);
         Files.copy(path, Funnels.asOutputStream(hasher));
         String readableName = fileName.replaceAll("[^-_.A-Za-z0-9]", "_");
         return readableName.substring(0, Math.min(readableName.length(), LABEL_NAME_CHARACTERS)) + "-"

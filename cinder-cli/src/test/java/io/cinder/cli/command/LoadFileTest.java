@@ -15,4 +15,10 @@ class LoadFileTest {
         var file = new LoadFile(Files.writeString(directory.resolve("day 1.csv"), "1,a\n"));
         assertThat(file.deriveLabel("sales")).isEqualTo("day_1.csv-1026ffcd177d047451bf0de34389c30789958664");
     }
+
+    @Test
+    void labelIgnoresTheLetterCaseOfTheTable(@TempDir Path directory) throws IOException {
+        var file = new LoadFile(Files.writeString(directory.resolve("a.csv"), "1\n"));
+        assertThat(file.deriveLabel("Sales")).isEqualTo(file.deriveLabel("sales"));
+    }
 }
