@@ -1,0 +1,44 @@
+# Speed of the dashboard queries
+
+## Problem
+
+The first measurement cost 58, 522, 420 and 62 CPU ms. To stay within twice ClickHouse's time plus 5 ms on 8 cores, the
+aim was 15, 100, 100 and 40 ms.
+
+## Changes, measured in one thread
+
+Four simulated nodes read 9.3 million sales rows in 32 tablets of 4 segments. Each figure is the least thread CPU time
+in ms of at least 20 executions. All versions returned the same rows. The machine was saturated, and medians of the same
+code varied by up to 2x, so small differences mean nothing.
+
+| Change, added to those above it | Store 100 | Store 1 | By category | Total |
+|---|---|---|---|---|
+| None | 7.7 | 104 | 80 | 19 |
+| Range conditions before other columns are read; sums without NULL checks; bulk string pages; top-N by selection | 8.1 | 77 | 86 | 12 |
+| A string key's code is its group; strings are interned in separate loops | 5.9 | 65 | 64 | 16 |
+| Bits are unpacked with a vector permutation | 5.1 | 90 | 42 | 11 |
+| The first slot of each probe is loaded without a branch | 6.0 | 67 | 36 | 11 |
+
+The first row shows that most of the first measurement was cold code and contention, not the operators. The parts of the
+second row were not measured separately. The gain of the last row is within the noise.
+
+With 60 more segments of 300 rows in each tablet, the median for store 100 was 8.4 ms (16.6 ms before the last two
+rows, where unpacking led the profile). The workload's mix of 100 queries a second then costs about one core.
+
+Decoding dictionaries lazily was planned and not built: they are cached, and were absent from the top of the profile.
+
+## What only a real cluster showed
+
+These runs had a load average of about 50 on 8 cores, and the JIT compiler took 14% to 26% of the profiled node.
+
+| Finding | Change | Result |
+|---|---|---|
+| Testing each row's version was 32% of a node's samples. The guess was that gaps in a merged segment's versions defeat the range test | An exact test against the segment's version table | 12%, so the guess explained only a part |
+| The rest was a binary search per row | A bitmap of hidden versions | Not measured |
+| The final merge and sort, on one thread, were 11% of the samples | Four partitions by key, from 32,768 rows on | No gain was visible without idle cores: store 1 took 146 CPU ms before and 150 after |
+| `SELECT *` of 14 columns streamed 0.34 million rows a second over HTTP; boxing and formatting were 55% of its thread | Text is written straight from vectors | 0.75 million, also in the first run of a JVM |
+
+Before that last change, four columns streamed 1.6 million rows a second over HTTP and 1.3 million over MySQL.
+
+A node starts two tasks per scan and doubles them every 5 ms while tablets wait, because each task adds a copy of every
+group to the final merge. This schedule is reasoned, not measured.
