@@ -10,6 +10,7 @@ import io.cinder.coordinator.machine.CommandBatcher;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.machine.LogTimeRecorder;
 import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LivenessMonitor;
 import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
@@ -43,6 +44,7 @@ final class LeaderTerm {
     private final ClusterState state;
     private final CommandBatcher batcher;
     private final HeartbeatTracker heartbeats;
+    private final IsolationMonitor isolationMonitor;
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
     private final TaskAssigner routineTasks;
@@ -59,6 +61,7 @@ final class LeaderTerm {
                 state.processor(),
                 () -> state.transactions().getTransactions().size());
         this.heartbeats = new HeartbeatTracker(state.nodes());
+        this.isolationMonitor = new IsolationMonitor(heartbeats, log, config.taskInterval());
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
@@ -71,6 +74,7 @@ final class LeaderTerm {
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
+                isolationMonitor,
                 state.reaper(),
                 transactionReporter,
                 preparedParts,

@@ -68,6 +68,23 @@ class MembershipTest {
         cluster.group.getLeader().process().resume();
         cluster.advanceSeconds(1);
         assertThat(cluster.call(node.createHeartbeat(0)).metadataVersion()).isEqualTo(expectedVersion);
+        assertThat(cluster.group.requestedTransferCount).isZero();
+    }
+
+    @Test
+    void transfersLeadershipOnceWhenAllHeartbeatsStop() {
+        node.silent = true;
+        cluster.advanceSeconds(10);
+        assertThat(cluster.group.requestedTransferCount).isZero();
+
+        cluster.nodes.forEach(each -> each.silent = true);
+        cluster.advanceSeconds(3);
+        assertThat(cluster.group.requestedTransferCount).isOne();
+
+        cluster.group.electLeader(1);
+        cluster.advanceSeconds(30);
+        assertThat(cluster.group.requestedTransferCount).isOne();
+        assertThat(readStates()).containsOnly(NodeState.DEAD);
     }
 
     @Test

@@ -43,6 +43,7 @@ final class ScriptedGroup {
     }
 
     final List<Member> members = new ArrayList<>();
+    int requestedTransferCount;
     private int leaderIndex;
     private long lastIndex;
 
@@ -123,6 +124,12 @@ final class ScriptedGroup {
                 }
             });
             return confirmation;
+        }
+
+        @Override
+        public CompletableFuture<Void> transferLeadership() {
+            requestedTransferCount++;
+            return CompletableFuture.allOf();
         }
     }
 }

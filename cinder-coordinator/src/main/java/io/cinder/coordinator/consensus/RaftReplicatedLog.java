@@ -61,6 +61,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     /// Prepares for the end of the process: a leader transfers its leadership, which saves the heartbeat timeout.
     public CompletableFuture<Void> stop() {
+        return transferLeadership();
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership() {
         return isLeader()
                 ? CompletableFuture.allOf(lifecycle.getMembership().transferLeadership())
                 : CompletableFuture.allOf();

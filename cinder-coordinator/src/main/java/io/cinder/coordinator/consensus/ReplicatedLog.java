@@ -12,4 +12,7 @@ public interface ReplicatedLog {
     /// Completes once a quorum has confirmed, after this call, that this member leads, and its state machine has
     /// applied every entry committed before the call. Fails with `NOT_LEADER`.
     CompletableFuture<Void> confirmLeadership();
+
+    /// If this member leads, tries to make a responsive peer the leader. Completes when that attempt has ended.
+    CompletableFuture<Void> transferLeadership();
 }
