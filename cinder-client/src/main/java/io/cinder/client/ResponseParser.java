@@ -73,7 +73,11 @@ final class ResponseParser {
             row.forEach(value -> values.add(convertValue(value)));
             rows.add(values);
         }
-        return new SqlResult(columns, rows, body.path("snapshot").asLong());
+        return new SqlResult(
+                columns,
+                rows,
+                body.path("snapshot").asLong(),
+                body.path("message").asText());
     }
 
     private static @Nullable Object convertValue(JsonNode value) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// @param rows integers are `Long` (`BigInteger` beyond its range), FLOAT and DOUBLE are `Double`, BOOLEAN is
 ///     `Boolean`, and other types are `String`
 /// @param snapshot the index in the coordinators' log at which a query read
-public record SqlResult(List<Field> columns, List<List<@Nullable Object>> rows, long snapshot) {
+/// @param message the outcome of `INSERT` or of a repeated `LOAD LABEL`; otherwise empty
+public record SqlResult(List<Field> columns, List<List<@Nullable Object>> rows, long snapshot, String message) {
     public record Field(String name, String type) {}
 }

@@ -2,6 +2,8 @@ package io.cinder.format;
 
 import com.google.common.collect.ImmutableList;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
+import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.Tokenizer;
 import io.cinder.format.csv.CsvBoundaries;
 import io.cinder.format.csv.CsvHeader;
@@ -9,6 +11,7 @@ import io.cinder.format.csv.CsvLayout;
 import io.cinder.format.csv.CsvPreamble;
 import io.cinder.format.scan.BoundaryScanner;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// Maps CSV fields to columns, by position or by the header.
 final class CsvFormat implements TextFormat {
@@ -23,8 +26,7 @@ final class CsvFormat implements TextFormat {
                 .addAll(fieldNames)
                 .addAll(options.hiddenFieldNames())
                 .build();
-        positionalLayout = new CsvLayout(
-                options.csvSyntax(),
+        positionalLayout = createLayout(
                 InputPlan.mapFields(allNames, columns),
                 options.hiddenFieldNames().size());
     }
@@ -45,6 +47,22 @@ final class CsvFormat implements TextFormat {
                 options.skippedLineCount() == 0 && options.headerLineCount() == 0,
                 "Options skip_lines and format=csv_with_names do not apply to messages");
         return positionalLayout;
+    }
+
+    private CsvLayout createLayout(FieldMapping mapping, int optionalFieldCount) {
+        return new CsvLayout(options.csvSyntax(), mapping, optionalFieldCount, chooseEmptyRowAction(mapping));
+    }
+
+    /// Without the option, a line of only separators is a row only if it is the spelling of a row of NULLs.
+    private CsvLayout.EmptyRowAction chooseEmptyRowAction(FieldMapping mapping) {
+        if (options.skipEmptyRows() != null) {
+            return options.skipEmptyRows() ? CsvLayout.EmptyRowAction.SKIP : CsvLayout.EmptyRowAction.LOAD;
+        }
+        boolean isRowOfNulls = IntStream.range(0, columns.size())
+                .filter(index -> mapping.fieldByColumn()[index] != FieldMapping.ABSENT)
+                .mapToObj(columns::get)
+                .allMatch(column -> column.nullable() && column.type().getPhysicalType() != PhysicalType.STRING);
+        return isRowOfNulls ? CsvLayout.EmptyRowAction.LOAD : CsvLayout.EmptyRowAction.REJECT;
     }
 
     private final class CsvBoundaryFinder implements BoundaryFinder {
@@ -86,7 +104,7 @@ final class CsvFormat implements TextFormat {
         private void applyHeader() {
             CsvHeader header = preamble.getHeader();
             if (header != null && options.fieldNames().isEmpty()) {
-                layout = new CsvLayout(options.csvSyntax(), header.mapColumns(options.csvSyntax(), columns), 0);
+                layout = createLayout(header.mapColumns(options.csvSyntax(), columns), 0);
             } else if (header != null) {
                 header.checkOrder(options.fieldNames());
             }

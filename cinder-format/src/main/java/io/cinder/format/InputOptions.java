@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// The options that say how to read a load's input, with all defaults applied. `docs/input-formats.md` lists them.
 ///
 /// @param trimSpaceDeclared whether the request sets `trim_space`, to either value
+/// @param skipEmptyRows null if the request does not set `skip_empty_rows`
 /// @param skippedLineCount the CSV lines to skip, before the header if there is one
 /// @param headerLineCount 0, 1 for `csv_with_names`, or 2 for `csv_with_names_and_types`
 /// @param fieldNames the plain names in `columns`; empty if the fields are the table's columns
@@ -32,6 +33,7 @@ public record InputOptions(
         Charset encoding,
         CsvSyntax csvSyntax,
         boolean trimSpaceDeclared,
+        @Nullable Boolean skipEmptyRows,
         int skippedLineCount,
         int headerLineCount,
         List<String> fieldNames,
@@ -106,6 +108,7 @@ public record InputOptions(
         appendOption(form, "escape", csvSyntax.escape(), CsvSyntax.NO_ESCAPE);
         appendOption(form, "trim_space", csvSyntax.trimSpace(), false);
         appendOption(form, "trim_double_quotes", csvSyntax.trimDoubleQuotes(), false);
+        appendOption(form, "skip_empty_rows", skipEmptyRows, false);
         appendOption(form, "skip_lines", skippedLineCount, 0);
         appendOption(form, "header_lines", headerLineCount, 0);
     }

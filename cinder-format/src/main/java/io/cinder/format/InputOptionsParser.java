@@ -62,6 +62,7 @@ final class InputOptionsParser {
                         .orElse(UTF_8),
                 parseCsvSyntax(),
                 reader.findFlag("trim_space").isPresent(),
+                reader.findFlag("skip_empty_rows").orElse(null),
                 reader.findCount("skip_lines", "skip_header").orElse(0),
                 Math.max(CSV_FORMAT_NAMES.indexOf(formatName), 0),
                 columns.fieldNames(),

@@ -43,7 +43,8 @@ class CsvTest {
                 expected = reader.stream().toList();
             }
             for (int stepBytes : new int[] {1 + random.nextInt(200), 3_000, Integer.MAX_VALUE}) {
-                ParsedInput parsed = parse(createPlan(STRINGS), input.getBytes(UTF_8), stepBytes);
+                ParsedInput parsed =
+                        parse(createPlan(STRINGS, "skip_empty_rows=false"), input.getBytes(UTF_8), stepBytes);
                 assertThat(parsed.getValidRows())
                         .as("seed=%d", seed)
                         .isEqualTo(expected.stream().map(CsvRecord::getFields).toList());
@@ -118,9 +119,27 @@ class CsvTest {
 
     @Test
     void distinguishesNullFromEmptyAndQuotedText() {
-        assertThat(readRows("\ufeff1,\\N\r\n\r\n,\n  \n\\N,\"\\N\"")).isEqualTo("[[1, null], [null, ], [null, \\N]]");
+        assertThat(readRows("\ufeff1,\\N\r\n\r\n,\n  \n\\N,\"\\N\"", "skip_empty_rows=false"))
+                .isEqualTo("[[1, null], [null, ], [null, \\N]]");
         assertThat(parse(createPlan(createColumns(DataType.INT)), "1\n\n2\n").getValidRows())
                 .hasToString("[[1], [null], [2]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n"})
+    void asksWhetherALineOfOnlySeparatorsIsARow(String lineEnding) {
+        String input = ("1,a\n".repeat(500) + ",\n2,b\n").replace("\n", lineEnding);
+
+        assertThat(parse(createPlan(COLUMNS), input).formatOnlyRejection())
+                .contains("line 501", "only separators", "set skip_empty_rows");
+        assertThat(parse(createPlan(COLUMNS, "skip_empty_rows=true"), input + ",,,")
+                        .getValidRows())
+                .hasSize(501);
+        assertThat(parse(createPlan(COLUMNS, "skip_empty_rows=false"), input).getValidRows())
+                .hasSize(502);
+        assertThat(parse(createPlan(createColumns(DataType.INT, DataType.DATE)), "," + lineEnding)
+                        .getValidRows())
+                .hasToString("[[null, null]]");
     }
 
     @Test

@@ -31,14 +31,19 @@ record FileLoadRun(RemoteFileLoad job, PrintWriter output, PrintWriter progressO
 
     /// Returns the exit code. A rerun follows the running job, or reports the committed one.
     int run(String table, List<String> patterns, Map<String, String> properties) {
-        boolean wasCommitted =
-                job.client().getLabelState(job.database(), job.label()).equals("VISIBLE");
+
         Map<String, String> jobProperties = new TreeMap<>(properties);
         Map<String, String> sourceProperties = patterns.getFirst().startsWith("s3")
                 ? readSourceProperties(jobProperties.remove(PATH_STYLE_PROPERTY))
                 : Map.of();
-        job.submit(table, patterns, sourceProperties, jobProperties);
-        if (wasCommitted) {
+        String duplicateMessage = job.submit(table, patterns, sourceProperties, jobProperties);
+        if (duplicateMessage.endsWith("dataRemoved=true")) {
+            output.printf(
+                    "FAILED: label %s was committed earlier, and rows of the table were removed since; use a new --label to load the files again%n",
+                    job.label());
+            return 1;
+        }
+        if (!duplicateMessage.isEmpty()) {
             output.printf("SKIPPED: label %s is already committed with these files%n", job.label());
             return 0;
         }

@@ -34,17 +34,21 @@ public record RemoteFileLoad(CinderClient client, String database, String label)
     /// Repeating a submission is safe, so this retries after a lost response.
     ///
     /// @param properties job properties and input options
-    public void submit(
+    /// @return empty, unless the label was already committed
+    public String submit(
             String table, List<String> patterns, Map<String, String> sourceProperties, Map<String, String> properties) {
-        client.executeQuery(
-                database,
-                "LOAD LABEL %s (DATA INFILE (%s) INTO TABLE %s) WITH BROKER %s PROPERTIES %s"
-                        .formatted(
-                                SqlText.quoteIdentifier(label),
-                                patterns.stream().map(SqlText::quoteString).collect(Collectors.joining(", ")),
-                                SqlText.quoteIdentifier(table),
-                                formatProperties(sourceProperties),
-                                formatProperties(properties)));
+        return client.executeQuery(
+                        database,
+                        "LOAD LABEL %s (DATA INFILE (%s) INTO TABLE %s) WITH BROKER %s PROPERTIES %s"
+                                .formatted(
+                                        SqlText.quoteIdentifier(label),
+                                        patterns.stream()
+                                                .map(SqlText::quoteString)
+                                                .collect(Collectors.joining(", ")),
+                                        SqlText.quoteIdentifier(table),
+                                        formatProperties(sourceProperties),
+                                        formatProperties(properties)))
+                .message();
     }
 
     /// Returns the newest job with the label.
@@ -52,19 +56,16 @@ public record RemoteFileLoad(CinderClient client, String database, String label)
         SqlResult result = client.executeQuery(database, "SHOW LOAD WHERE LABEL = " + SqlText.quoteString(label));
         List<String> names =
                 result.columns().stream().map(SqlResult.Field::name).toList();
-        // The filter of SHOW ignores letter case, but labels do not.
-        return result.rows().reversed().stream()
-                .filter(row -> label.equals(row.get(names.indexOf("Label"))))
-                .findFirst()
-                .map(row -> {
-                    UnaryOperator<String> getText = name -> Objects.toString(row.get(names.indexOf(name)), "");
-                    return new Status(
-                            Long.parseLong(getText.apply("TransactionId")),
-                            getText.apply("State"),
-                            Integer.parseInt(getText.apply("Progress").replaceFirst("%.*", "")),
-                            getText.apply("ErrorMsg"),
-                            JsonText.parseValue(getText.apply("JobDetails"), JsonNode.class));
-                });
+
+        return result.rows().reversed().stream().findFirst().map(row -> {
+            UnaryOperator<String> getText = name -> Objects.toString(row.get(names.indexOf(name)), "");
+            return new Status(
+                    Long.parseLong(getText.apply("TransactionId")),
+                    getText.apply("State"),
+                    Integer.parseInt(getText.apply("Progress").replaceFirst("%.*", "")),
+                    getText.apply("ErrorMsg"),
+                    JsonText.parseValue(getText.apply("JobDetails"), JsonNode.class));
+        });
     }
 
     /// Polls a submitted job until it ends. Its own timeout bounds the wait.

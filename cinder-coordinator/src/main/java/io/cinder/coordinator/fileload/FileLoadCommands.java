@@ -113,7 +113,7 @@ public final class FileLoadCommands {
 
     private Optional<String> findPreparedConflict(FileLoadJob job) {
         return Optional.ofNullable(job.getSpec().overwrite())
-                .filter(overwrite -> overwrite.unchangedSinceIndex() != Long.MAX_VALUE)
+                .filter(overwrite -> overwrite.unchangedSinceIndex() != FileLoadSpec.Overwrite.FORCED)
                 .flatMap(overwrite -> conflicts.findPreparedConflict(
                         streamOverwrittenPartitions(catalog, job, overwrite).toList()))
                 .map(conflict -> conflict + "; set overwrite_force=true to discard its rows");
@@ -149,6 +149,9 @@ public final class FileLoadCommands {
                         .sum(),
                 MAX_SPLIT_COUNT);
         FileLoadSpec.Overwrite overwrite = command.spec().overwrite();
+        if (overwrite != null) {
+            checkSnapshotExists(overwrite.unchangedSinceIndex());
+        }
         List<Long> overwrittenKeys = overwrite == null
                 ? List.of()
                 : overwrite.partitionKeys().stream().distinct().toList();
@@ -172,6 +175,16 @@ public final class FileLoadCommands {
                                         .createStagedPartition(table, key)
                                         .getId())
                                 .toList()));
+        }
+    }
+
+    /// A future snapshot would turn off the check for commits that the overwrite discards.
+    private void checkSnapshotExists(long snapshot) {
+        long logIndex = store.getStamp().logIndex();
+        if (snapshot > logIndex && snapshot != FileLoadSpec.Overwrite.FORCED) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "overwrite_snapshot=%d is later than the current snapshot %d".formatted(snapshot, logIndex));
         }
     }
 

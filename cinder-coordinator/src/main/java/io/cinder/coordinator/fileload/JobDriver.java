@@ -18,6 +18,7 @@ import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -157,6 +158,7 @@ final class JobDriver {
                 job.getDefinition().table().definition(),
                 job.getSpec(),
                 job.getSplits().get(splitIndex),
+                Instant.ofEpochMilli(job.getDefinition().submission().epochMillis()),
                 job.findRecordOffset(splitIndex),
                 context.dispatcher().chooseBackupNode(node));
         runningSplitIndexes.set(splitIndex);

@@ -14,6 +14,8 @@ final class CsvDiagnosis {
     static final String CARRIAGE_RETURN_ADVICE =
             "lines seem to end with a carriage return alone; set line_delimiter to \\r";
 
+    static final String EMPTY_ROW_ADVICE =
+            "the row is empty: the line has only separators; set skip_empty_rows to true to skip such lines, or to false to load them";
     private static final List<String> COMMON_SEPARATORS = List.of(",", "\t", ";", "|", "\u0001");
 
     private CsvDiagnosis() {}

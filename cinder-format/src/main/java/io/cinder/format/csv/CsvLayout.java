@@ -15,9 +15,17 @@ import java.util.stream.IntStream;
 /// The fields of a CSV record.
 ///
 /// @param optionalFieldCount the number of trailing fields that a record may omit, all together
-public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFieldCount) implements Tokenizer.Factory {
+public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFieldCount, EmptyRowAction emptyRowAction)
+        implements Tokenizer.Factory {
     /// The fields of one row can all start with a space by chance, but not those of many.
     private static final int SPACING_SAMPLE_COUNT = 1_000;
+
+    /// What to do with a line of only separators, which a spreadsheet exports for an unused row.
+    public enum EmptyRowAction {
+        LOAD,
+        SKIP,
+        REJECT
+    }
 
     @Override
     public Tokenizer createTokenizer(FieldTable table, RejectionLog rejections) {

@@ -104,7 +104,18 @@ final class CsvTokenizer implements Tokenizer {
         if (quoteError != null) {
             throw quoteError;
         }
-        if (layout.acceptsFieldCount(fieldCount)) {
+        boolean isEmptyRow =
+                fieldCount > 1 && cursor.getEncodedFieldEnd() - start == (fieldCount - 1) * syntax.separator().length;
+        if (isEmptyRow && layout.emptyRowAction() != CsvLayout.EmptyRowAction.LOAD) {
+            if (layout.emptyRowAction() == CsvLayout.EmptyRowAction.REJECT) {
+                rejections.addRow(
+                        start,
+                        () -> new RejectionLog.Detail(
+                                null,
+                                Excerpts.formatBytes(buffer, start, cursor.getEncodedFieldEnd()),
+                                CsvDiagnosis.EMPTY_ROW_ADVICE));
+            }
+        } else if (layout.acceptsFieldCount(fieldCount)) {
             table.clearFields(fieldCount);
             table.addRow(start);
         } else {

@@ -4,7 +4,7 @@ import io.cinder.format.convert.FieldTable;
 import io.cinder.format.scan.ByteMasks;
 
 /// Indexes the delimiters of a regular block: one whose lines all have the expected field count and the same line
-/// ending, without escapes, and with quotes only around whole fields. Not thread-safe.
+/// ending, without escapes or empty rows, and with quotes only around whole fields. Not thread-safe.
 final class DelimiterIndexer {
     private final CsvSyntax syntax;
     private final byte separator;
@@ -45,7 +45,10 @@ final class DelimiterIndexer {
         }
         for (int index = rowStride; index <= delimiterCount; index += rowStride) {
             int lineEnd = bounds[index];
-            if (buffer[lineEnd] != lineDelimiter || (crlf && buffer[lineEnd - 1] != '\r')) {
+            boolean hasOnlyDelimiters = lineEnd - bounds[index - rowStride] == rowStride;
+            if ((hasOnlyDelimiters && fieldCount > 1)
+                    || buffer[lineEnd] != lineDelimiter
+                    || (crlf && buffer[lineEnd - 1] != '\r')) {
                 return false;
             }
         }

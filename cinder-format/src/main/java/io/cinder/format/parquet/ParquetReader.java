@@ -24,9 +24,6 @@ public final class ParquetReader {
     /// The read-ahead of all columns together. It keeps ranged reads from an object store large.
     private static final int TOTAL_WINDOW_BYTES = 16 << 20;
 
-    /// @param sizeBytes the uncompressed size
-    public record RowGroupSize(long rowCount, long sizeBytes) {}
-
     private record SourceColumn(int columnIndex, ColumnSchema schema, SourceType type) {}
 
     private final InputPlan plan;
@@ -49,10 +46,8 @@ public final class ParquetReader {
         return CheckedInput.translateFailures(() -> new ParquetReader(plan, new CheckedInput(input)));
     }
 
-    public List<RowGroupSize> getRowGroupSizes() {
-        return rowGroups.stream()
-                .map(group -> new RowGroupSize(group.numRows(), group.totalByteSize()))
-                .toList();
+    public int getRowGroupCount() {
+        return rowGroups.size();
     }
 
     public RowGroupReader openRowGroup(int rowGroupIndex) {
@@ -86,6 +81,12 @@ public final class ParquetReader {
                 selectFields(schema.getRootNode().children(), plan.getOptions().fieldNames());
         List<String> names = fields.stream().map(SchemaNode::name).toList();
         FieldMapping mapping = FieldMapping.matchNames(names, plan.getColumns());
+        if (!mapping.deleteFlagFields().isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "The Parquet file has the delete flag %s, but deletes are not supported; to load every row, set columns to the other fields"
+                            .formatted(names.get(mapping.deleteFlagFields().getFirst())));
+        }
         if (plan.getOptions().fieldNames().isEmpty()) {
             mapping.checkSpelling(names, plan.getColumns(), "The Parquet file");
         }

@@ -206,7 +206,7 @@ class ParquetReaderTest {
         ColumnBatch batch = plan.createBatch();
         List<List<Object>> rows = new ArrayList<>();
         long lineCount = 0;
-        for (int index = 0; index < reader.getRowGroupSizes().size(); index++) {
+        for (int index = 0; index < reader.getRowGroupCount(); index++) {
             RowGroupReader rowGroup = reader.openRowGroup(index);
             while (rowGroup.hasRemaining()) {
                 ParseResult result = rowGroup.readBatch(batch);

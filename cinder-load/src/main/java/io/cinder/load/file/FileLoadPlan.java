@@ -14,6 +14,7 @@ import io.cinder.protocol.fileload.SourceFile;
 import io.cinder.protocol.fileload.SubmitFileLoad;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -44,7 +45,7 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
                 options.putAll(description.options());
                 if (!inputOptions.contains(options)) {
                     inputOptions.add(options);
-                    inputPlans.add(FileOptions.createEncoder(options, table, file.uri())
+                    inputPlans.add(FileOptions.createEncoder(options, table, file.uri(), Instant.now())
                             .getPlan());
                 }
                 int optionsIndex = inputOptions.indexOf(options);

@@ -48,9 +48,10 @@ public final class FileOptions {
         return options;
     }
 
-    static RowEncoder createEncoder(Map<String, String> options, TableDefinition table, String uri) {
+    static RowEncoder createEncoder(
+            Map<String, String> options, TableDefinition table, String uri, Instant currentTime) {
         return new RowEncoder(
-                InputOptions.parse(options, InputDialect.NATIVE), table, parsePathColumns(options, uri), Instant.now());
+                InputOptions.parse(options, InputDialect.NATIVE), table, parsePathColumns(options, uri), currentTime);
     }
 
     private static Map<String, String> parsePathColumns(Map<String, String> options, String uri) {

@@ -13,8 +13,9 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ final class LocalFileSource implements FileSource {
             return List.of();
         }
         resolveLinks(directory);
-        List<SourceFile> files = new ArrayList<>();
+        Map<Path, SourceFile> filesByRealPath = new LinkedHashMap<>();
         try (Stream<Path> paths = Files.find(
                 directory,
                 pathPattern.getMaxDepth(),
@@ -53,12 +54,19 @@ final class LocalFileSource implements FileSource {
                         !attributes.isDirectory() && !attributes.isOther() && pathPattern.matchesPath(path.toString()),
                 FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : paths.limit(maxCount).toList()) {
-                files.add(describeFile(SCHEME + path, resolveLinks(path)));
+                Path realPath = resolveLinks(path);
+                SourceFile duplicate = filesByRealPath.put(realPath, describeFile(SCHEME + path, realPath));
+                if (duplicate != null) {
+                    throw new CinderException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "'%s' matches one file twice through a symbolic link, as '%s' and as '%s'"
+                                    .formatted(pattern, duplicate.uri(), SCHEME + path));
+                }
             }
         } catch (UncheckedIOException failure) {
             throw requireNonNull(failure.getCause());
         }
-        return files;
+        return List.copyOf(filesByRealPath.values());
     }
 
     @Override

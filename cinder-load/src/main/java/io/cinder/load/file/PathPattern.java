@@ -1,6 +1,7 @@
 package io.cinder.load.file;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.file.FileSystems;
@@ -42,16 +43,21 @@ final class PathPattern {
                         + 1;
     }
 
-    /// A wildcard skips the hidden files and the `_SUCCESS` marker that exporting tools leave beside their
-    /// output.
+    /// A wildcard skips hidden files and directories, unless the pattern starts a name with the same character.
     boolean matchesPath(String path) {
-        String name = getFileName(path);
-        boolean isByProduct = (name.startsWith(".") || name.equals("_SUCCESS"))
-                && !getFileName(pattern).startsWith(name.substring(0, 1));
-        return !name.isEmpty() && !isByProduct && matcher.matches(Path.of(path));
+        if (path.endsWith("/") || !matcher.matches(Path.of(path))) {
+            return false;
+        }
+        int wildcardNameStart = getLiteralPrefix().lastIndexOf('/') + 1;
+        String wildcardNames = "/" + pattern.substring(wildcardNameStart);
+        return Splitter.on('/')
+                .splitToStream(path.substring(wildcardNameStart))
+                .noneMatch(name -> isHidden(name) && !wildcardNames.contains("/" + name.charAt(0)));
     }
 
-    private static String getFileName(String path) {
-        return path.substring(path.lastIndexOf('/') + 1);
+    /// Spark and Hadoop leave the output of failed attempts in `_temporary` and `.spark-staging`, and file servers keep
+    /// copies in `.snapshot`. Loading those would double rows.
+    private static boolean isHidden(String name) {
+        return name.startsWith(".") || name.equals("_SUCCESS") || name.equals("_temporary");
     }
 }

@@ -1,12 +1,12 @@
 package io.cinder.load.file;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.ByteStreams;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,6 +20,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.retry.RetryMode;
@@ -27,6 +28,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /// The `s3://` paths of an S3-compatible store. Thread-safe.
@@ -143,10 +145,11 @@ final class S3FileSource implements FileSource {
         }
         Location location = Location.parse(file.uri());
         String range = "bytes=" + position + "-" + (position + target.remaining() - 1);
-        try (InputStream body = client.getObject(request -> request.bucket(location.bucket())
+        try (ResponseInputStream<GetObjectResponse> body = client.getObject(request -> request.bucket(location.bucket())
                 .key(location.key())
                 .range(range)
                 .ifMatch(file.version()))) {
+            checkResponse(file, position, body.response());
             ByteStreams.readFully(body, target.array(), target.arrayOffset() + target.position(), target.remaining());
             target.position(target.limit());
         } catch (SdkException failure) {
@@ -160,6 +163,18 @@ final class S3FileSource implements FileSource {
     @Override
     public void close() {
         client.close();
+    }
+
+    /// HTTP lets a server or a cache ignore `Range`, and some stores ignore `If-Match`.
+    private static void checkResponse(SourceFile file, long position, GetObjectResponse response) throws IOException {
+        CharMatcher quotes = CharMatcher.is('"');
+        if (response.eTag() != null && !quotes.trimFrom(response.eTag()).equals(quotes.trimFrom(file.version()))) {
+            throw new FileChangedException(file);
+        }
+        if (position > 0 && !String.valueOf(response.contentRange()).startsWith("bytes " + position + "-")) {
+            throw new IOException("The object store answered a read at position=%d with Content-Range: %s"
+                    .formatted(position, response.contentRange()));
+        }
     }
 
     private static void checkNames(Map<String, String> properties) {

@@ -116,7 +116,8 @@ final class SplitReader implements AutoCloseable {
         RowEncoder encoder = FileOptions.createEncoder(
                 task.spec().inputOptions().get(file.optionsIndex()),
                 task.table(),
-                file.source().uri());
+                file.source().uri(),
+                task.submitTime());
         var input = new SourceInput(source, file.source());
         FileSplit split = task.split();
         lineCount = 0;

@@ -22,7 +22,7 @@ public final class ParquetChunks implements ChunkSequence {
         this.encoder = encoder;
         this.file = ParquetReader.open(encoder.getPlan(), input);
         long sizeBytes = input.getSizeBytes();
-        int rowGroupCount = file.getRowGroupSizes().size();
+        int rowGroupCount = file.getRowGroupCount();
         this.rowGroupIndex = (int) (startOffset * rowGroupCount / sizeBytes);
         this.endRowGroupIndex = (int) (Math.min(endOffset, sizeBytes) * rowGroupCount / sizeBytes);
     }

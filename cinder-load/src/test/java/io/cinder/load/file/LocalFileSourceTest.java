@@ -25,6 +25,8 @@ class LocalFileSourceTest {
                 "import/day/b.json",
                 "import/day/.a.csv.crc",
                 "import/day/_SUCCESS",
+                "import/day/_temporary/0/a.csv",
+                "import/day/.snapshot/a.csv",
                 "import/day/late/c.csv",
                 "import-other/d.csv")) {
             Files.createDirectories(directory.resolve(name).getParent());
@@ -36,11 +38,17 @@ class LocalFileSourceTest {
     }
 
     @Test
-    void matchesWildcardsAndSkipsByProducts() throws IOException {
+    void matchesWildcardsAndSkipsHiddenNames() throws IOException {
         assertThat(listNames("day/*")).containsExactlyInAnyOrder("day/a.csv", "day/b.json");
         assertThat(listNames("day/**.csv")).containsExactlyInAnyOrder("day/a.csv", "day/late/c.csv");
         assertThat(listNames("latest/{a,z}.cs?")).containsExactly("latest/a.csv");
         assertThat(listNames("missing/*")).isEmpty();
+        assertThat(listNames("day/.snapshot/*")).containsExactly("day/.snapshot/a.csv");
+    }
+
+    @Test
+    void refusesPatternThatMatchesOneFileTwice() {
+        assertThatThrownBy(() -> listNames("*/a.csv")).hasMessageContainingAll("twice", "day/a.csv", "latest/a.csv");
     }
 
     @ParameterizedTest

@@ -14,6 +14,7 @@ import io.cinder.storage.segment.EncodedSegment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,15 @@ class SplitReaderTest {
                 .contains("input.txt", "changed during the load");
     }
 
+    @Test
+    void evaluatesNowAtTheSubmission() throws IOException {
+        var split = new FileSplit(List.of(writeFile(JSON)), 0, FileSplit.END_OF_FILE);
+
+        Result result = readSplit(split, Map.of("format", "json", "where", "year(now()) = 1970"), null);
+
+        assertThat(result.split().counters().loadedRowCount()).isEqualTo(4);
+    }
+
     private InputFile writeFile(String contents) throws IOException {
         Path path = Files.writeString(directory.resolve("input.txt"), contents);
         return new InputFile(
@@ -81,8 +91,13 @@ class SplitReaderTest {
     }
 
     private Result readSplit(FileSplit split, String format, Long recordOffset) {
-        var spec = new FileLoadSpec(List.of(Map.of("format", format)), Map.of(), 0, 1, null);
-        var task = new FileTask.LoadSplit(new TransactionId(1), TestRows.TABLE, spec, split, recordOffset, null);
+        return readSplit(split, Map.of("format", format), recordOffset);
+    }
+
+    private Result readSplit(FileSplit split, Map<String, String> options, Long recordOffset) {
+        var spec = new FileLoadSpec(List.of(options), Map.of(), 0, 1, null);
+        var task = new FileTask.LoadSplit(
+                new TransactionId(1), TestRows.TABLE, spec, split, Instant.EPOCH, recordOffset, null);
         List<EncodedSegment> segments = new ArrayList<>();
         try (var reader = new SplitReader(task, new LocalFileSource(directory), new TaskWorkspace(16))) {
             while (reader.hasRemaining()) {

@@ -20,7 +20,10 @@ public record FileLoadSpec(
     ///
     /// @param unchangedSinceIndex the load fails if a partition has a commit after this log index; 0 stands for
     ///     the index of the submission
-    public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {}
+    public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {
+        /// The `unchangedSinceIndex` that lets the load discard any rows.
+        public static final long FORCED = Long.MAX_VALUE;
+    }
 
     /// Omits the credentials.
     @Override

@@ -7,6 +7,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FileTask {
     /// Parses, sorts and encodes a split, and stages its pieces on this node and on `backupNode`.
     ///
+    /// @param submitTime the value of `NOW()` in every split
     /// @param recordOffset where the split's first record starts, or null if the node must guess that
     @TypeId(1)
     record LoadSplit(
@@ -21,6 +23,7 @@ public sealed interface FileTask {
             TableDefinition table,
             FileLoadSpec spec,
             FileSplit split,
+            Instant submitTime,
             @Nullable Long recordOffset,
             @Nullable NodeDescriptor backupNode)
             implements FileTask {}

@@ -18,6 +18,8 @@ import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
@@ -93,8 +95,10 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 LoadSource.FILE_LOAD);
         BeginTransaction begin = context.callOnEventLoop(
                 () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())));
+        CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label))
+                .load();
         context.callCoordinator(new SubmitFileLoad(UUID.randomUUID(), begin, spec, plan.files(), plan.fingerprint()));
-        return StatementResult.DONE;
+        return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
     }
 
     private static String getTableName(FileLoadStatement.LoadLabel load) {

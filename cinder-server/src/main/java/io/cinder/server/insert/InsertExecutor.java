@@ -125,11 +125,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
 
     private static StatementResult describeReport(Label label, PushReport report) {
         return switch (report.outcome()) {
-            case PushOutcome.Duplicate(CommittedLoad original) ->
-                new StatementResult.Done(
-                        0,
-                        "Label Already Exists: label=%s txnId=%s dataRemoved=%s"
-                                .formatted(label, original.transactionId(), original.dataRemoved()));
+            case PushOutcome.Duplicate(CommittedLoad original) -> StatementResult.ofDuplicate(label, original);
             case PushOutcome.Failed(CinderException error) ->
                 throw new CinderException(
                         error.getCode(),

@@ -1,5 +1,7 @@
 package io.cinder.server.sql;
 
+import io.cinder.core.id.Label;
+import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.query.ResultColumn;
 import java.util.Iterator;
 import java.util.List;
@@ -9,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 /// The outcome of a successful statement.
 public sealed interface StatementResult {
     StatementResult DONE = new Done(0, "");
+
+    /// Returns the result of a load whose label is committed with the same payload.
+    static StatementResult ofDuplicate(Label label, CommittedLoad original) {
+        return new Done(
+                0,
+                "Label Already Exists: label=%s txnId=%s dataRemoved=%s"
+                        .formatted(label, original.transactionId(), original.dataRemoved()));
+    }
 
     /// A statement without a result set.
     record Done(long affectedRowCount, String message) implements StatementResult {}

@@ -10,10 +10,13 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/// The clauses that may end any `SHOW` statement. Conditions compare text, ignoring letter case.
+/// The clauses that may end any `SHOW` statement. Conditions compare text, and ignore letter case except in
+/// the column `Label`, because `CANCEL LOAD` must not select another label.
 ///
-///     [LIKE 'pattern' | WHERE condition [{AND | OR} condition ...]] [ORDER BY column [ASC | DESC]] [LIMIT n [OFFSET
-///     m]] condition := column {= constant | != constant | [NOT] LIKE 'pattern' | [NOT] IN (constant, ...)}
+///     [LIKE 'pattern' | WHERE condition [{AND | OR} condition ...]]
+///     [ORDER BY column [ASC | DESC]] [LIMIT n [OFFSET m]]
+///
+///     condition := column {= constant | != constant | [NOT] LIKE 'pattern' | [NOT] IN (constant, ...)}
 public final class RowFilter {
     /// A disjunction of conjunctions.
     private List<List<Condition>> alternatives = List.of(List.of());
@@ -31,7 +34,8 @@ public final class RowFilter {
     public static RowFilter parse(TokenCursor tokens) {
         var filter = new RowFilter();
         if (tokens.isAt("LIKE")) {
-            filter.alternatives = List.of(List.of(new Condition(null, parsePredicate(tokens))));
+            filter.alternatives =
+                    List.of(List.of(new Condition(null, parsePredicate(tokens, /* ignoresCase= */ true))));
         } else if (tokens.accept("WHERE")) {
             filter.alternatives = parseAlternatives(tokens);
         }
@@ -51,30 +55,37 @@ public final class RowFilter {
         do {
             List<Condition> conjunction = new ArrayList<>();
             do {
-                conjunction.add(new Condition(tokens.parseIdentifier(), parsePredicate(tokens)));
+                String columnName = tokens.parseIdentifier();
+                conjunction.add(
+                        new Condition(columnName, parsePredicate(tokens, !columnName.equalsIgnoreCase("Label"))));
             } while (tokens.accept("AND"));
             alternatives.add(conjunction);
         } while (tokens.accept("OR"));
         return alternatives;
     }
 
-    private static Predicate<String> parsePredicate(TokenCursor tokens) {
+    private static Predicate<String> parsePredicate(TokenCursor tokens, boolean ignoresCase) {
         if (tokens.accept("=")) {
-            return tokens.parseConstant()::equalsIgnoreCase;
+            return matchAnyOf(List.of(tokens.parseConstant()), ignoresCase);
         }
         if (tokens.accept("! =", "< >")) {
-            return Predicate.not(tokens.parseConstant()::equalsIgnoreCase);
+            return Predicate.not(matchAnyOf(List.of(tokens.parseConstant()), ignoresCase));
         }
         boolean negated = tokens.accept("NOT");
         if (tokens.accept("IN")) {
-            List<String> constants = tokens.parseParenthesizedList(tokens::parseConstant);
-            return text -> constants.stream().anyMatch(text::equalsIgnoreCase) != negated;
+            Predicate<String> isListed = matchAnyOf(tokens.parseParenthesizedList(tokens::parseConstant), ignoresCase);
+            return negated ? isListed.negate() : isListed;
         }
         if (!tokens.accept("LIKE")) {
             throw tokens.createError("=, !=, LIKE or IN");
         }
-        Pattern pattern = compileLikePattern(tokens.parseString(), Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+        Pattern pattern = compileLikePattern(
+                tokens.parseString(), ignoresCase ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0);
         return text -> pattern.matcher(text).matches() != negated;
+    }
+
+    private static Predicate<String> matchAnyOf(List<String> constants, boolean ignoresCase) {
+        return ignoresCase ? text -> constants.stream().anyMatch(text::equalsIgnoreCase) : constants::contains;
     }
 
     /// Each `%` starts an atomic group: the earliest match of a run is always sufficient, and backtracking into it

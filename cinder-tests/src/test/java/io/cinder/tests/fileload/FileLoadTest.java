@@ -1,5 +1,6 @@
 package io.cinder.tests.fileload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
 import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.auth.AuthenticationType;
 import org.gaul.s3proxy.nio2blob.FilesystemNio2BlobStore;
@@ -84,6 +87,8 @@ class FileLoadTest {
                     List.of("a.parquet' (ROW_GROUP_SIZE 4096)", "b.json'", "c.csv.gz' (HEADER false)", "d.json.zst'")) {
                 statement.execute("COPY sales TO '" + directory + "/" + target);
             }
+            statement.execute(
+                    "COPY (SELECT *, 1 AS __op FROM sales LIMIT 1) TO '" + directory + "/.deletions.parquet'");
         }
         CommandOutput output = CommandOutput.runCinder(
                 "load",
@@ -101,7 +106,50 @@ class FileLoadTest {
         cluster.getClient()
                 .pushBatch(Push.ofFile(database, "sales", "pushed", directory.resolve("a.parquet"))
                         .withOptions(Map.of("format", "parquet")));
+        Push deletions = Push.ofFile(database, "sales", "deletions", directory.resolve(".deletions.parquet"))
+                .withOptions(Map.of("format", "parquet"));
+        assertThatThrownBy(() -> cluster.getClient().pushBatch(deletions)).hasMessageContaining("delete flag __op");
         assertThat(cluster.queryRows(database, TOTALS)).containsExactly("250000|" + 5 * (49_999L * 50_000 / 2));
+    }
+
+    @Test
+    void computesAndFiltersRowsWithColumnsFromThePath() throws IOException {
+        writeFile("sold_on=2027-01-05/a.csv", "1,a\n2,b\n3,c\n4,d\n");
+
+        RemoteFileLoad.Status status = runJob("""
+                LOAD LABEL nightly (DATA INFILE ("DIRECTORY/*/*.csv") INTO TABLE sales (code, name)
+                COLUMNS FROM PATH AS (sold_on) SET (id = code * 10, note = upper(name))
+                PRECEDING FILTER name <> 'b' WHERE id < 40) PROPERTIES ("split_size" = "5")""");
+
+        assertThat(status.errorMessage()).isEmpty();
+        assertThat(status.details().path("UnselectedRows").asInt()).isEqualTo(2);
+        assertThat(cluster.queryRows(database, "SELECT * FROM sales ORDER BY id"))
+                .containsExactly("10|2027-01-05|A", "30|2027-01-05|C");
+    }
+
+    @Test
+    void loadsLz4AndBzip2AndFailsARerunAfterTheRowsWereRemoved() throws IOException {
+        try (var lz4 = new FramedLZ4CompressorOutputStream(Files.newOutputStream(directory.resolve("a.csv.lz4")));
+                var bzip2 = new BZip2CompressorOutputStream(Files.newOutputStream(directory.resolve("b.csv.bz2")))) {
+            lz4.write("1,2027-01-01,a\n".getBytes(UTF_8));
+            bzip2.write("2,2027-01-01,b\n".getBytes(UTF_8));
+        }
+        String[] command = {
+            "load",
+            "--dir=" + cluster.getLocalCluster().getDirectory(),
+            "--table=" + database + ".sales",
+            "--label=nightly",
+            "file://" + directory + "/*"
+        };
+
+        assertThat(CommandOutput.runCinder(command).text()).contains("LOADED: 2 rows");
+        assertThat(CommandOutput.runCinder(command).text()).contains("SKIPPED");
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("2|3");
+
+        cluster.getClient().executeStatement(database, "TRUNCATE TABLE sales");
+        CommandOutput rerun = CommandOutput.runCinder(command);
+        assertThat(rerun.exitCode()).isOne();
+        assertThat(rerun.text()).contains("were removed since");
     }
 
     @Test
@@ -140,6 +188,8 @@ class FileLoadTest {
         assertThat(runJob(statement.replace("\"true\"", "true, 'overwrite_snapshot' = " + emptySnapshot))
                         .errorMessage())
                 .contains("after snapshot " + emptySnapshot);
+        assertThatThrownBy(() -> runJob(statement.replace("\"true\"", "true, 'overwrite_snapshot' = 9999999999")))
+                .hasMessageContaining("later than the current snapshot");
         assertThat(runJob(statement.replace("day.csv", "*.csv")).state()).isEqualTo("CANCELLED");
         assertThat(cluster.queryRows(database, TOTALS)).containsExactly("4|15");
         assertThat(runJob(statement).details().path("RemovedRows").asInt()).isEqualTo(3);
@@ -151,6 +201,8 @@ class FileLoadTest {
     void cancelsRunningJob() throws IOException {
         writeFile("a.csv", "1,2027-01-01,\n".repeat(50_000));
         job.submit("sales", List.of("file://" + directory + "/a.csv"), Map.of(), Map.of("split_size", "20"));
+        assertThatThrownBy(() -> cluster.getClient().executeStatement(database, "CANCEL LOAD WHERE LABEL = 'NIGHTLY'"))
+                .hasMessageContaining("No running load");
         cluster.getClient().executeStatement(database, "CANCEL LOAD WHERE LABEL = 'nightly'");
 
         assertThat(job.fetchStatus().orElseThrow().errorMessage()).isEqualTo("Cancelled by user 'root'");

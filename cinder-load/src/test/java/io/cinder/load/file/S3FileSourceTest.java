@@ -1,0 +1,73 @@
+package io.cinder.load.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.cinder.protocol.fileload.SourceFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Reads from a store that ignores `Range`, and `If-Match` too unless its value is `"refused"`.
+class S3FileSourceTest {
+    private HttpServer server;
+    private S3FileSource source;
+
+    @BeforeEach
+    void startStore() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            try (exchange) {
+                boolean isRefused =
+                        exchange.getRequestHeaders().getFirst("If-Match").equals("refused");
+                exchange.getResponseHeaders().set("ETag", "\"current\"");
+                exchange.sendResponseHeaders(isRefused ? 412 : 200, 0);
+                exchange.getResponseBody().write("1\n2\n".getBytes(UTF_8));
+            }
+        });
+        server.start();
+        source = new S3FileSource(Map.of(
+                "s3.endpoint",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "s3.region",
+                "us-east-1",
+                "s3.access_key",
+                "loader",
+                "s3.secret_key",
+                "secret",
+                "use_path_style",
+                "true"));
+    }
+
+    @AfterEach
+    void stopStore() {
+        source.close();
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"refused", "older"})
+    void reportsObjectThatChangedAfterItsListing(String listedVersion) {
+        assertThatThrownBy(() -> readLine(listedVersion, 0)).isInstanceOf(FileChangedException.class);
+    }
+
+    @Test
+    void refusesBytesFromAnotherPosition() throws IOException {
+        assertThat(readLine("current", 0)).isEqualTo("1\n");
+        assertThatThrownBy(() -> readLine("current", 2)).hasMessageContaining("position=2");
+    }
+
+    private String readLine(String version, long position) throws IOException {
+        ByteBuffer line = ByteBuffer.allocate(2);
+        source.readRange(new SourceFile("s3://exports/a.csv", 4, version), position, line);
+        return UTF_8.decode(line.flip()).toString();
+    }
+}
