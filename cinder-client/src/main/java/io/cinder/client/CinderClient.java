@@ -13,8 +13,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +130,7 @@ public final class CinderClient implements AutoCloseable {
         URI nodeUrl = nodes.selectNode();
         try {
             HttpResponse<byte[]> response =
-                    httpClient.send(request.uri(nodeUrl.resolve(path)).build(), BodyHandlers.ofByteArray());
+                    receiveResponse(request.uri(nodeUrl.resolve(path)).build());
             nodes.recordSuccess(nodeUrl);
             return response;
         } catch (ConnectException | HttpConnectTimeoutException failure) {
@@ -135,6 +140,22 @@ public final class CinderClient implements AutoCloseable {
             nodes.recordFailure(nodeUrl);
             throw new ClientException(
                     ClientException.NO_RESPONSE, "No response from %s: %s".formatted(nodeUrl, failure), true, failure);
+        }
+    }
+
+    /// The timeout of a request ends at the response headers, but a node can also stall within the body.
+    private HttpResponse<byte[]> receiveResponse(HttpRequest request) throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<byte[]>> response = httpClient.sendAsync(request, BodyHandlers.ofByteArray());
+        try {
+            return response.get(request.timeout().orElseThrow().toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+        } catch (TimeoutException _) {
+            throw new HttpTimeoutException("request timed out");
+        } finally {
+            if (!response.isDone()) {
+                response.cancel(true);
+            }
         }
     }
 

@@ -15,6 +15,10 @@ import java.util.Map;
 public record Push(String database, String table, String label, BodyPublisher body, Map<String, String> options) {
     public Push {
         options = Map.copyOf(options);
+        // The response to a prepared push is `Success`, although its rows are not visible and may never be.
+        if (options.keySet().stream().anyMatch("two_phase_commit"::equalsIgnoreCase)) {
+            throw new IllegalArgumentException("This client does not support the option two_phase_commit");
+        }
     }
 
     public static Push ofBytes(String database, String table, String label, byte[] body) {

@@ -74,6 +74,24 @@ class CinderClientTest {
     }
 
     @Test
+    void timesOutWhenNodeStallsWithinItsResponse() {
+        server.createContext("/api/sql", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+        });
+        try (var client = new CinderClient(config.withTimeouts(Duration.ofMillis(500), Duration.ZERO))) {
+            assertThatThrownBy(() -> client.executeQuery(null, "SELECT")).hasMessageStartingWith("NO_RESPONSE");
+        }
+    }
+
+    @Test
+    void refusesPushThatWouldOnlyBePrepared() {
+        assertThatThrownBy(() -> PUSH.withOptions(Map.of("two_phase_commit", "true")))
+                .hasMessageContaining("two_phase_commit");
+    }
+
+    @Test
     void reportsLabelConflictWithoutRetry() {
         responses.add(new Response(409, "{'Status':'Fail','ErrorCode':'LABEL_CONFLICT','Retryable':false}"));
         try (var client = new CinderClient(config)) {
