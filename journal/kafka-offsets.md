@@ -32,6 +32,12 @@ Doris treats a field without a column as text, and SQL computes with text in flo
 store 9007199254740994 for the code 9007199254740993, and `amount = price * 100` would reject ordinary prices as
 inexact. So the planner binds the expressions twice, and parses a field as a decimal if all its uses are numeric.
 
+## Truncation within one leader epoch
+
+Kafka's own check compares leader epochs, which a broker that is restored from a backup reuses. The protocol has no
+checksum of a log prefix, so each position stores the checksum of its last record, and a starting task fetches that record
+again. The test replaces a partition's segment file with that of another topic.
+
 ## Evidence
 
 With the comparison of start offsets removed, seeds 4 and 6 of the first 7 of `RoutineLoadSimulationTest` fail, so the

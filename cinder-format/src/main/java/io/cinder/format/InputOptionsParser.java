@@ -63,7 +63,9 @@ final class InputOptionsParser {
                 parseCsvSyntax(),
                 reader.findFlag("trim_space").isPresent(),
                 reader.findFlag("skip_empty_rows").orElse(null),
-                reader.findCount("skip_lines", "skip_header").orElse(0),
+                reader.findInteger(0, Integer.MAX_VALUE, "skip_lines", "skip_header")
+                        .orElse(0L)
+                        .intValue(),
                 Math.max(CSV_FORMAT_NAMES.indexOf(formatName), 0),
                 columns.fieldNames(),
                 columns.fieldNames().isEmpty() ? parseColumns("hidden_columns").fieldNames() : List.of(),

@@ -3,12 +3,12 @@ package io.cinder.format;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.value.Excerpts;
 import java.io.ByteArrayOutputStream;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -25,9 +25,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Typed access to options by case-insensitive name. Where several names are given, they are synonyms.
-final class OptionReader {
+public final class OptionReader {
     /// The limit of StarRocks.
     private static final int MAX_DELIMITER_BYTES = 50;
+    /// The limit of Stream Load: three days.
+    private static final long MAX_TIMEOUT_SECONDS = 259_200;
+
     /// Doris writes several bytes after one prefix, as in `\x0102`.
     private static final Pattern HEX_DELIMITER = Pattern.compile("(?:\\\\|0)[xX]((?:\\p{XDigit}{2})++)");
     private static final Pattern DELIMITER_TOKEN =
@@ -36,7 +39,7 @@ final class OptionReader {
     private final Map<String, String> valuesByName = new HashMap<>();
     private final Set<String> readNames = new HashSet<>();
 
-    OptionReader(Map<String, String> options) {
+    public OptionReader(Map<String, String> options) {
         options.forEach((name, value) -> valuesByName.put(name.toLowerCase(Locale.ROOT), value));
     }
 
@@ -70,7 +73,7 @@ final class OptionReader {
         return Optional.ofNullable(readValue(name)).map(String::strip).filter(text -> !text.isEmpty());
     }
 
-    Optional<Boolean> findFlag(String name) {
+    public Optional<Boolean> findFlag(String name) {
         return parseOption(
                 text -> {
                     checkArgument(text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
@@ -80,11 +83,30 @@ final class OptionReader {
                 name);
     }
 
-    Optional<Integer> findCount(String... names) {
+    public Optional<Long> findInteger(long min, long max, String... names) {
         return parseOption(
-                text -> Ints.checkedCast(Integer.toUnsignedLong(Integer.parseUnsignedInt(text))),
-                "a number of lines",
+                text -> {
+                    long value = Long.parseLong(text);
+                    checkArgument(value >= min && value <= max);
+                    return value;
+                },
+                "an integer from " + min + " to " + max,
                 names);
+    }
+
+    public Optional<Double> findRatio(String name) {
+        return parseOption(
+                text -> {
+                    double ratio = Double.parseDouble(text);
+                    checkArgument(ratio >= 0 && ratio <= 1);
+                    return ratio;
+                },
+                "a number from 0 to 1",
+                name);
+    }
+
+    public Optional<Duration> findTimeout(String name) {
+        return findInteger(1, MAX_TIMEOUT_SECONDS, name).map(Duration::ofSeconds);
     }
 
     Optional<byte[]> findDelimiter(String... names) {
@@ -106,7 +128,7 @@ final class OptionReader {
                         name));
     }
 
-    List<String> findUnreadNames() {
+    public List<String> findUnreadNames() {
         return valuesByName.keySet().stream()
                 .filter(name -> !readNames.contains(name))
                 .sorted()
@@ -118,7 +140,7 @@ final class OptionReader {
         return valuesByName.get(name);
     }
 
-    static void checkOption(boolean valid, String message) {
+    public static void checkOption(boolean valid, String message) {
         if (!valid) {
             throw new CinderException(ErrorCode.INVALID_OPTION, message);
         }

@@ -32,11 +32,6 @@ public final class RangeScanner {
         fileOffset += end - start;
     }
 
-    /// Returns whether the rest of the range need not be read. Without quoting, that holds after one boundary.
-    public boolean isComplete() {
-        return scanners.size() == 1 && boundaryOffsets[0] != RangeSummary.NO_BOUNDARY;
-    }
-
     public RangeSummary getSummary() {
         return new RangeSummary(IntStream.range(0, scanners.size())
                 .mapToObj(state -> new RangeSummary.Outcome(scanners.get(state).getState(), boundaryOffsets[state]))

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /// Divides a CSV or JSON file into splits that different nodes parse, with exact boundaries.
 ///
 /// 1. [#open] the head of the file, on each node that takes part.
-/// 2. Cut the bytes from [#getDataOffset] on into ranges at any offsets, and summarize each with a [RangeScanner].
-/// 3. [RangeSummary#findSplitOffsets] gives the offsets between the splits.
+/// 2. Cut the bytes from [#getDataOffset] on into ranges at any offsets.
+/// 3. A [RangeScanner] finds where each range's first record starts, for each quote state that may precede it.
 /// 4. Feed each split to its own [#createSplitter]. Lines count from the start of the split.
 ///
 /// Thread-safe.

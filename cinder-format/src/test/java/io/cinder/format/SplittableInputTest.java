@@ -33,7 +33,8 @@ class SplittableInputTest {
 
     @Test
     void givesTheRowsOfASequentialReadForRandomCsv() {
-        InputPlan plan = createPlan(createColumns(DataType.STRING, DataType.STRING, DataType.STRING));
+        InputPlan plan =
+                createPlan(createColumns(DataType.STRING, DataType.STRING, DataType.STRING), "skip_empty_rows=false");
         for (int seed = 0; seed < 60; seed++) {
             String text = CsvTest.generateCsv(new Random(seed), 100);
             List<ParsedInput> splits = parseSplits(plan, text.getBytes(UTF_8), 1 + random.nextInt(300));
@@ -79,18 +80,21 @@ class SplittableInputTest {
             input = SplittableInput.open(
                     plan, buffer, PADDING_BYTES, PADDING_BYTES + headBytes, headBytes == file.length);
         }
-        List<RangeSummary> summaries = new ArrayList<>();
+        List<Long> splitEnds = new ArrayList<>();
+        int quoteState = 0;
         for (int start = input.getDataOffset(); start < file.length; start += rangeBytes) {
             int end = Math.min(start + rangeBytes, file.length);
             int middle = random.nextInt(start, end);
             RangeScanner scanner = input.createRangeScanner(start);
             scanner.addBytes(buffer, PADDING_BYTES + start, PADDING_BYTES + middle);
-            if (!scanner.isComplete()) {
-                scanner.addBytes(buffer, PADDING_BYTES + middle, PADDING_BYTES + end);
+            scanner.addBytes(buffer, PADDING_BYTES + middle, PADDING_BYTES + end);
+            RangeSummary.Outcome outcome = scanner.getSummary().outcomes().get(quoteState);
+            if (outcome.boundaryOffset() != RangeSummary.NO_BOUNDARY) {
+                splitEnds.add(outcome.boundaryOffset());
             }
-            summaries.add(scanner.getSummary());
+            quoteState = outcome.endState();
         }
-        List<Long> splitEnds = new ArrayList<>(RangeSummary.findSplitOffsets(summaries));
+
         splitEnds.add((long) file.length);
         List<ParsedInput> splits = new ArrayList<>();
         int start = input.getDataOffset();

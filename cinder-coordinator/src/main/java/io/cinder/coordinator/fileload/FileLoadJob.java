@@ -109,18 +109,10 @@ final class FileLoadJob {
 
     /// Returns why the job must fail, if its input is to blame.
     Optional<String> findInputError() {
-        LoadCounters counters = sumCounters();
-        long totalRowCount = counters.loadedRowCount() + counters.rejectedRowCount();
-        if (isComplete()
-                && (double) counters.rejectedRowCount() / (double) totalRowCount
-                        > getSpec().maxFilterRatio()) {
-            return findFirstRejection()
-                    .map(rejection -> "%s (too many filtered rows: %d of %d, with max_filter_ratio=%s)"
-                            .formatted(
-                                    rejection,
-                                    counters.rejectedRowCount(),
-                                    totalRowCount,
-                                    getSpec().maxFilterRatio()));
+        Optional<String> ratioError =
+                sumCounters().findFilterRatioError(getSpec().maxFilterRatio());
+        if (ratioError.isPresent() && isComplete()) {
+            return findFirstRejection().map(rejection -> "%s (%s)".formatted(rejection, ratioError.get()));
         }
         return formatFirstError(SplitLoaded::error);
     }

@@ -43,7 +43,7 @@ final class JobStatistics {
         LoadCounters before = getTotals(job.getId()).window();
         LoadCounters after = before.plus(batch.commit().counters());
         long allowedCount =
-                Math.min(tolerance.maxRowCount(), (long) (tolerance.maxRatio() * (double) countRows(after)));
+                Math.min(tolerance.maxRowCount(), (long) (tolerance.maxRatio() * (double) after.getTotalRowCount()));
         int index = Math.clamp(
                 allowedCount - before.rejectedRowCount(),
                 0,
@@ -65,7 +65,9 @@ final class JobStatistics {
                 new Totals(
                         totals.counters().plus(batch.commit().counters()),
                         totals.commitCount() + 1,
-                        countRows(window) < job.spec().errorTolerance().windowRowCount() ? window : LoadCounters.ZERO,
+                        window.getTotalRowCount() < job.spec().errorTolerance().windowRowCount()
+                                ? window
+                                : LoadCounters.ZERO,
                         detailCount));
     }
 
@@ -88,9 +90,5 @@ final class JobStatistics {
 
     private static long getSlot(long jobId, long detailNumber) {
         return jobId * MAX_SKIPPED_RECORD_COUNT + detailNumber % MAX_SKIPPED_RECORD_COUNT;
-    }
-
-    private static long countRows(LoadCounters counters) {
-        return counters.loadedRowCount() + counters.rejectedRowCount() + counters.unselectedRowCount();
     }
 }

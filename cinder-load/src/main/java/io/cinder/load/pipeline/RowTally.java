@@ -45,19 +45,11 @@ public final class RowTally {
 
     /// Throws if more of the rows so far are invalid than the ratio allows.
     public void checkFilterRatio() {
-        long rejectedRowCount = counters.rejectedRowCount();
-        long totalRowCount = counters.loadedRowCount() + rejectedRowCount;
-        if (rejectedRowCount > 0 && (double) rejectedRowCount / (double) totalRowCount > maxFilterRatio) {
-            // The StarRocks connectors stop retrying when they find the words "too many filtered rows".
+        counters.findFilterRatioError(maxFilterRatio).ifPresent(error -> {
             throw new CinderException(
                     ErrorCode.INVALID_ROW,
-                    "%s (too many filtered rows: %d of the %d rows read, with max_filter_ratio=%s)"
-                            .formatted(
-                                    rejectedRows.getFirst().formatMessage(),
-                                    rejectedRowCount,
-                                    totalRowCount,
-                                    maxFilterRatio));
-        }
+                    "%s (%s)".formatted(rejectedRows.getFirst().formatMessage(), error));
+        });
     }
 
     public LoadCounters getCounters(long inputBytes) {

@@ -1,24 +1,21 @@
 package io.cinder.load.push;
 
-import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
+import io.cinder.format.OptionReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /// The options of a push.
 ///
 /// @param maxFilterRatio the fraction of rows that may be invalid
 /// @param preparedTimeout how long a two-phase push waits for its commit
 public record PushOptions(InputOptions input, Duration timeout, double maxFilterRatio, Duration preparedTimeout) {
-    /// The default and the maximum of Stream Load.
-    private static final long DEFAULT_TIMEOUT_SECONDS = 600;
-    private static final long MAX_TIMEOUT_SECONDS = 259_200;
+    /// The default of Stream Load.
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
 
     /// The default of StarRocks. A failed Flink job loses its last checkpoint's rows unless it is restored by then.
     private static final Duration DEFAULT_PREPARED_TIMEOUT = Duration.ofDays(1);
@@ -65,11 +62,12 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
         checkSupported(headers);
         InputOptions input = InputOptions.parse(headers, dialect);
 
+        var reader = new OptionReader(headers);
         return new PushOptions(
                 input,
-                parseTimeout(headers.get("timeout")),
-                parseFilterRatio(headers.get("max_filter_ratio")),
-                parsePreparedTimeout(headers));
+                readTimeout(reader),
+                reader.findRatio("max_filter_ratio").orElse(0.0),
+                readPreparedTimeout(reader));
     }
 
     public static void checkSupported(Map<String, String> headers) {
@@ -81,37 +79,12 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
         }
     }
 
-    public static Duration parseTimeout(@Nullable String text) {
-        return text == null ? Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS) : parseSeconds("timeout", text);
+    public static Duration readTimeout(OptionReader headers) {
+        return headers.findTimeout("timeout").orElse(DEFAULT_TIMEOUT);
     }
 
-    public static Duration parsePreparedTimeout(Map<String, String> headers) {
-        String text = headers.get("prepared_timeout");
-        return text == null ? DEFAULT_PREPARED_TIMEOUT : parseSeconds("prepared_timeout", text);
-    }
-
-    public static Duration parseSeconds(String optionName, String text) {
-        Long seconds = Longs.tryParse(text);
-        if (seconds == null || seconds < 1 || seconds > MAX_TIMEOUT_SECONDS) {
-            throw new CinderException(
-                    ErrorCode.INVALID_OPTION,
-                    "Invalid option %s='%s': expected seconds from 1 to %d"
-                            .formatted(optionName, text, MAX_TIMEOUT_SECONDS));
-        }
-        return Duration.ofSeconds(seconds);
-    }
-
-    public static double parseFilterRatio(@Nullable String text) {
-        if (text == null) {
-            return 0;
-        }
-        Double ratio = Doubles.tryParse(text);
-        if (ratio == null || !(ratio >= 0 && ratio <= 1)) {
-            throw new CinderException(
-                    ErrorCode.INVALID_OPTION,
-                    "Invalid option max_filter_ratio='%s': expected a number from 0 to 1".formatted(text));
-        }
-        return ratio;
+    public static Duration readPreparedTimeout(OptionReader headers) {
+        return headers.findTimeout("prepared_timeout").orElse(DEFAULT_PREPARED_TIMEOUT);
     }
 
     CinderException createTimeoutError() {

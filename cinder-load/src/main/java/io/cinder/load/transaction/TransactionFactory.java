@@ -7,7 +7,6 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
-import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
@@ -102,7 +101,7 @@ public final class TransactionFactory {
     /// Refreshes the cached catalog too.
     CompletableFuture<DatabaseId> resolveDatabase(String databaseName) {
         return refreshCatalog()
-                .thenApply(catalog -> getDatabase(catalog, databaseName).id());
+                .thenApply(catalog -> catalog.getDatabase(databaseName).id());
     }
 
     private CompletableFuture<Catalog> refreshCatalog() {
@@ -110,22 +109,10 @@ public final class TransactionFactory {
                 .thenApply(ClusterSnapshot::catalog);
     }
 
-    private static DatabaseDescriptor getDatabase(Catalog catalog, String name) {
-        return catalog.findDatabase(name)
-                .orElseThrow(() ->
-                        new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
-    }
-
     private <T> CompletableFuture<T> callAfterRefresh(
             TransactionRequest request, Function<TableDescriptor, CompletableFuture<T>> call) {
-        return refreshCatalog().thenCompose(catalog -> {
-            String databaseName = getDatabase(catalog, request.databaseName()).name();
-            TableDescriptor table = catalog.findTable(databaseName, request.tableName())
-                    .orElseThrow(() -> new CinderException(
-                            ErrorCode.TABLE_NOT_FOUND,
-                            "Unknown table '%s.%s'".formatted(databaseName, request.tableName())));
-            return call.apply(table);
-        });
+        return refreshCatalog()
+                .thenCompose(catalog -> call.apply(catalog.getTable(request.databaseName(), request.tableName())));
     }
 
     private CompletableFuture<BeginOutcome> sendBegin(TransactionRequest request, TableDescriptor table) {

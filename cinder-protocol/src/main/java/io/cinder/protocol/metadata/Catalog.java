@@ -1,5 +1,7 @@
 package io.cinder.protocol.metadata;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,18 @@ public record Catalog(long version, List<DatabaseDescriptor> databases, List<Tab
         return databases.stream()
                 .filter(database -> database.name().equalsIgnoreCase(name))
                 .findFirst();
+    }
+
+    public DatabaseDescriptor getDatabase(String name) {
+        return findDatabase(name)
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
+    }
+
+    public TableDescriptor getTable(String databaseName, String tableName) {
+        return findTable(getDatabase(databaseName).name(), tableName)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND, "Unknown table '%s.%s'".formatted(databaseName, tableName)));
     }
 
     public Optional<TableDescriptor> findTable(String databaseName, String tableName) {

@@ -1,5 +1,7 @@
 package io.cinder.protocol.transaction;
 
+import java.util.Optional;
+
 /// The row counts of a load, which add up to the rows in its input.
 ///
 /// @param rejectedRowCount invalid rows that `max_filter_ratio` tolerated
@@ -13,5 +15,20 @@ public record LoadCounters(long loadedRowCount, long rejectedRowCount, long unse
                 rejectedRowCount + other.rejectedRowCount,
                 unselectedRowCount + other.unselectedRowCount,
                 inputBytes + other.inputBytes);
+    }
+
+    public long getTotalRowCount() {
+        return loadedRowCount + rejectedRowCount + unselectedRowCount;
+    }
+
+    /// Returns the explanation if more rows are invalid than `maxFilterRatio` allows.
+    public Optional<String> findFilterRatioError(double maxFilterRatio) {
+        long selectedRowCount = loadedRowCount + rejectedRowCount;
+        if (rejectedRowCount == 0 || (double) rejectedRowCount / (double) selectedRowCount <= maxFilterRatio) {
+            return Optional.empty();
+        }
+        // The StarRocks connectors stop retrying when they find the words "too many filtered rows".
+        return Optional.of("too many filtered rows: %d of %d rows read, with max_filter_ratio=%s"
+                .formatted(rejectedRowCount, selectedRowCount, maxFilterRatio));
     }
 }

@@ -49,14 +49,14 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         return switch (statement) {
             case FileLoadStatement.LoadLabel load -> submitJob(load, context);
             case FileLoadStatement.ShowLoad show ->
-                JobListing.createTable().createResult(listJobs(show.databaseName(), context), show.filter());
+                FileLoadListing.createTable().createResult(listJobs(show.databaseName(), context), show.filter());
             case FileLoadStatement.CancelLoad cancel -> cancelJobs(cancel, context);
         };
     }
 
     private StatementResult submitJob(FileLoadStatement.LoadLabel load, StatementContext context) {
         Label label = Label.parse(load.label().name());
-        var properties = new JobProperties(load.properties());
+        var properties = new FileLoadProperties(load.properties());
         String databaseName = context.resolveDatabaseName(load.label().databaseName());
         TableDescriptor table = context.readTable(new QualifiedName(databaseName, getTableName(load)));
         FileLoadSpec.Overwrite overwrite = properties.createOverwrite(
@@ -124,7 +124,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         List<FileLoadStatus> running = listJobs(cancel.databaseName(), context).stream()
                 .filter(job -> job.transaction().status() instanceof TransactionRecord.Running)
                 .toList();
-        var matches = (StatementResult.Rows) JobListing.createTable().createResult(running, cancel.filter());
+        var matches = (StatementResult.Rows) FileLoadListing.createTable().createResult(running, cancel.filter());
         long cancelledCount = 0;
         while (matches.rows().hasNext()) {
             var id = new TransactionId(

@@ -6,9 +6,6 @@ import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.UserAccount;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +38,10 @@ record LoadEntry(
         return transaction.getState();
     }
 
-    LocalDateTime getBeginTime() {
-        return convertToUtc(transaction.beginEpochMillis());
-    }
-
     @Nullable
-    LocalDateTime getCommitTime() {
+    Long getCommitEpochMillis() {
         return transaction.status() instanceof TransactionRecord.Committed committed
-                ? convertToUtc(committed.commitEpochMillis())
+                ? committed.commitEpochMillis()
                 : null;
     }
 
@@ -67,9 +60,5 @@ record LoadEntry(
     @Nullable
     String getAbortReason() {
         return transaction.status() instanceof TransactionRecord.Aborted aborted ? aborted.reason() : null;
-    }
-
-    private static LocalDateTime convertToUtc(long epochMillis) {
-        return LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), ZoneOffset.UTC);
     }
 }

@@ -1,7 +1,6 @@
 package io.cinder.server.history;
 
 import static io.cinder.core.schema.DataType.BIGINT;
-import static io.cinder.core.schema.DataType.DATETIME;
 
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TransactionId;
@@ -31,8 +30,8 @@ public final class LoadHistory implements StatementExecutor<ShowTransactionState
             .addText("Label", LoadEntry::getLabel)
             .addText("TransactionStatus", LoadEntry::getState)
             .addText("LoadJobSourceType", entry -> entry.transaction().source())
-            .addColumn("PrepareTime", DATETIME, LoadEntry::getBeginTime)
-            .addColumn("CommitTime", DATETIME, LoadEntry::getCommitTime)
+            .addTime("PrepareTime", entry -> entry.transaction().beginEpochMillis())
+            .addTime("CommitTime", LoadEntry::getCommitEpochMillis)
             .addText("Reason", LoadEntry::getAbortReason);
 
     private final NodeContext node;
@@ -53,8 +52,8 @@ public final class LoadHistory implements StatementExecutor<ShowTransactionState
                 .addText("SOURCE", entry -> entry.transaction().source())
                 .addText("USER_NAME", entry -> entry.transaction().userName())
                 .addText("NODE_NAME", this::getLoaderName)
-                .addColumn("BEGIN_TIME", DATETIME, LoadEntry::getBeginTime)
-                .addColumn("COMMIT_TIME", DATETIME, LoadEntry::getCommitTime)
+                .addTime("BEGIN_TIME", entry -> entry.transaction().beginEpochMillis())
+                .addTime("COMMIT_TIME", LoadEntry::getCommitEpochMillis)
                 .addColumn("COMMIT_INDEX", BIGINT, LoadEntry::getCommitIndex)
                 .addColumn("LOADED_ROWS", BIGINT, entry -> entry.getCounter(LoadCounters::loadedRowCount))
                 .addColumn("REJECTED_ROWS", BIGINT, entry -> entry.getCounter(LoadCounters::rejectedRowCount))

@@ -1,8 +1,6 @@
 package io.cinder.server.push;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -57,12 +55,8 @@ public final class DiscoveryRoutes {
         String databaseName = exchange.getPathParameter("database");
         String tableName = exchange.getPathParameter("table");
         exchange.getAccount().checkAnyPrivilege(databaseName, tableName);
-        TableDefinition table = takeSnapshot()
-                .catalog()
-                .findTable(databaseName, tableName)
-                .orElseThrow(() -> new CinderException(
-                        ErrorCode.TABLE_NOT_FOUND, "Unknown table '%s.%s'".formatted(databaseName, tableName)))
-                .definition();
+        TableDefinition table =
+                takeSnapshot().catalog().getTable(databaseName, tableName).definition();
         List<ColumnView> columns = table.schema().columns().stream()
                 .map(column -> describeColumn(table, column))
                 .toList();

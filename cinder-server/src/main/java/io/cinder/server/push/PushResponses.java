@@ -97,9 +97,7 @@ final class PushResponses {
     }
 
     static void addCounters(Map<String, Object> fields, LoadCounters counters, boolean isStored) {
-        fields.put(
-                "NumberTotalRows",
-                counters.loadedRowCount() + counters.rejectedRowCount() + counters.unselectedRowCount());
+        fields.put("NumberTotalRows", counters.getTotalRowCount());
         fields.put("NumberLoadedRows", isStored ? counters.loadedRowCount() : 0);
         fields.put("NumberFilteredRows", counters.rejectedRowCount());
         fields.put("NumberUnselectedRows", counters.unselectedRowCount());

@@ -5,6 +5,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
+import io.cinder.format.OptionReader;
 import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
@@ -25,7 +26,6 @@ import java.util.Map;
 
 /// Serves the Stream Load transaction interface of StarRocks, and `_cancel`. Thread-safe.
 public final class StarRocksTransactionRoutes {
-    private static final String IDLE_TIMEOUT_HEADER = "idle_transaction_timeout";
 
     private final TransactionGateway gateway;
     private final HttpPushes pushes;
@@ -48,17 +48,16 @@ public final class StarRocksTransactionRoutes {
 
     private void beginTransaction(HttpExchange exchange) {
         PushOptions.checkSupported(exchange.getHeaders());
+        var headers = new OptionReader(exchange.getHeaders());
         Label label = getLabel(exchange);
         var request = new TransactionRequest(
                 getHeader(exchange, "db"),
                 getHeader(exchange, "table"),
                 label,
                 exchange.getAccount().name(),
-                PushOptions.parseTimeout(exchange.getHeaders().get("timeout")),
+                PushOptions.readTimeout(headers),
                 LoadSource.PUSH);
-        Duration idleTimeout = exchange.findHeader(IDLE_TIMEOUT_HEADER)
-                .map(text -> PushOptions.parseSeconds(IDLE_TIMEOUT_HEADER, text))
-                .orElse(null);
+        Duration idleTimeout = headers.findTimeout("idle_transaction_timeout").orElse(null);
         BeginTwoPhase.Response response = gateway.beginTransaction(exchange.getAccount(), request, idleTimeout);
         TransactionStatus status = response.status();
         Map<String, Object> fields = formatSuccess(label, status);
@@ -118,7 +117,8 @@ public final class StarRocksTransactionRoutes {
 
     private TransactionStatus prepareIfIdle(HttpExchange exchange) {
         return gateway.prepareTransaction(
-                authorizeTransaction(exchange), PushOptions.parsePreparedTimeout(exchange.getHeaders()));
+                authorizeTransaction(exchange),
+                PushOptions.readPreparedTimeout(new OptionReader(exchange.getHeaders())));
     }
 
     private TransactionStatus authorizeTransaction(HttpExchange exchange) {

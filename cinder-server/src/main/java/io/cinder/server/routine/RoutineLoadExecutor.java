@@ -80,7 +80,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 statement.job().databaseName() != null ? statement.job().databaseName() : tableDatabase);
         if (!JOB_NAME.matcher(statement.job().name()).matches()
                 || (tableDatabase != null && !tableDatabase.equalsIgnoreCase(databaseName))) {
-            throw JobProperties.createError(
+            throw RoutineLoadProperties.createError(
                     "A routine load is in the database of its table, and its name has 1 to 128 letters, digits, _ or -");
         }
         context.getAccount()
@@ -90,7 +90,8 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         Map<String, String> sourceProperties =
                 new TreeMap<>(statement.settings().sourceProperties());
         StartProperties start = StartProperties.extractFrom(sourceProperties);
-        RoutineLoadSpec spec = JobProperties.parseSpec(statement.settings().properties(), sourceProperties);
+        RoutineLoadSpec spec =
+                RoutineLoadProperties.parseSpec(statement.settings().properties(), sourceProperties);
         ValueCaster caster = EventEncoder.createMapping(spec, table.definition(), Instant.now())
                 .getInputPlan()
                 .getCaster();
@@ -120,11 +121,11 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         StartProperties start = StartProperties.extractFrom(sourceChanges);
         if (!start.offsetsByPartition().isEmpty()) {
             // As in Doris, the list selects the partitions to reset, not those to consume.
-            sourceChanges.remove(JobProperties.PARTITIONS);
+            sourceChanges.remove(RoutineLoadProperties.PARTITIONS);
         }
         RoutineLoadSpec previous = current.getJob().spec();
         KafkaSettings.checkPasswordRestated(previous.sourceProperties(), sourceChanges);
-        RoutineLoadSpec spec = JobProperties.parseSpec(
+        RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
                 mergeProperties(previous.properties(), statement.settings().properties()),
                 mergeProperties(previous.sourceProperties(), sourceChanges));
         ValueCaster caster = EventEncoder.createMapping(spec, current.table().definition(), Instant.now())
@@ -159,7 +160,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 : readJobs(show.databaseName(), show.jobName(), context).stream()
                         .filter(job -> show.includesStopped() || job.getJob().isActive())
                         .toList();
-        return JobListing.createResult(jobs, spec -> connect(spec, context), show.filter(), context);
+        return RoutineLoadListing.createResult(jobs, spec -> connect(spec, context), show.filter(), context);
     }
 
     /// Returns the newest job with a name. Only that one can be active.

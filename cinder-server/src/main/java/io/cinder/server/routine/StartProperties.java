@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 record StartProperties(@Nullable String defaultOffset, Map<Integer, String> offsetsByPartition, boolean force) {
     /// Removes the start from the `FROM KAFKA` properties of a statement.
     static StartProperties extractFrom(Map<String, String> sourceProperties) {
-        List<Integer> partitions =
-                JobProperties.parsePartitions(sourceProperties.getOrDefault(JobProperties.PARTITIONS, ""));
-        List<String> offsets =
-                JobProperties.splitList(Objects.requireNonNullElse(sourceProperties.remove("kafka_offsets"), ""));
+        List<Integer> partitions = RoutineLoadProperties.parsePartitions(
+                sourceProperties.getOrDefault(RoutineLoadProperties.PARTITIONS, ""));
+        List<String> offsets = RoutineLoadProperties.splitList(
+                Objects.requireNonNullElse(sourceProperties.remove("kafka_offsets"), ""));
         if (!offsets.isEmpty() && offsets.size() != partitions.size()) {
-            throw JobProperties.createError("kafka_offsets has %d items, but kafka_partitions has %d"
+            throw RoutineLoadProperties.createError("kafka_offsets has %d items, but kafka_partitions has %d"
                     .formatted(offsets.size(), partitions.size()));
         }
         Map<Integer, String> offsetsByPartition = new TreeMap<>();
@@ -63,7 +63,7 @@ record StartProperties(@Nullable String defaultOffset, Map<Integer, String> offs
         List<Integer> partitions = spec.listPartitions(topic.partitionCount());
         for (int partition : Iterables.concat(partitions, offsetsByPartition.keySet())) {
             if (partition >= topic.partitionCount() || !spec.consumesPartition(partition)) {
-                throw JobProperties.createError(
+                throw RoutineLoadProperties.createError(
                         "Partition %d is not among the %d partitions of topic '%s', or not among those of the routine load"
                                 .formatted(partition, topic.partitionCount(), spec.topic()));
             }
@@ -97,7 +97,7 @@ record StartProperties(@Nullable String defaultOffset, Map<Integer, String> offs
                     .atZone(caster.timeZone())
                     .toInstant();
         } catch (InvalidValueException _) {
-            throw JobProperties.createError(
+            throw RoutineLoadProperties.createError(
                     "An offset must be a number, OFFSET_BEGINNING, OFFSET_END or a time such as 2027-01-08 14:30:00, but is '%s'"
                             .formatted(text));
         }

@@ -1,6 +1,7 @@
 package io.cinder.server.sql;
 
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
 import io.cinder.sql.statement.RowFilter;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -32,6 +34,14 @@ public final class ResultTable<T> {
 
     public ResultTable<T> addNumber(String name, ToLongFunction<T> accessor) {
         return addColumn(name, DataType.BIGINT, accessor::applyAsLong);
+    }
+
+    /// Adds a column of times in UTC. `accessor` returns null or milliseconds since the epoch.
+    public ResultTable<T> addTime(String name, Function<T, @Nullable Long> accessor) {
+        return addColumn(name, DataType.ofDateTime(3), element -> {
+            Long epochMillis = accessor.apply(element);
+            return epochMillis == null ? null : Values.decodeDateTime(TimeUnit.MILLISECONDS.toMicros(epochMillis));
+        });
     }
 
     /// Adds columns that clients expect but that have no meaning in Cinder.

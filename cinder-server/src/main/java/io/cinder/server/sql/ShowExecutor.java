@@ -115,8 +115,7 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
         }
         context.getAccount().checkAnyPrivilege(databaseName);
         Catalog catalog = context.readCatalog();
-        DatabaseId databaseId =
-                StatementContext.getDatabase(catalog, databaseName).id();
+        DatabaseId databaseId = catalog.getDatabase(databaseName).id();
         return VisibleTable.listTables(catalog, context.getAccount()).stream()
                 .filter(table -> table.descriptor().databaseId().equals(databaseId))
                 .toList();

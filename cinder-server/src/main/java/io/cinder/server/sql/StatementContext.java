@@ -171,23 +171,14 @@ public final class StatementContext {
     public DatabaseDescriptor readDatabase(@Nullable String statedName) {
         String name = resolveDatabaseName(statedName);
         account.checkAnyPrivilege(name);
-        return getDatabase(readCatalog(), name);
+        return readCatalog().getDatabase(name);
     }
 
     /// Reads a table on which the user has a privilege.
     public TableDescriptor readTable(QualifiedName table) {
         String databaseName = resolveDatabaseName(table.databaseName());
         account.checkAnyPrivilege(databaseName, table.name());
-        Catalog catalog = readCatalog();
-        return catalog.findTable(getDatabase(catalog, databaseName).name(), table.name())
-                .orElseThrow(() -> new CinderException(
-                        ErrorCode.TABLE_NOT_FOUND, "Unknown table '%s.%s'".formatted(databaseName, table.name())));
-    }
-
-    static DatabaseDescriptor getDatabase(Catalog catalog, String name) {
-        return catalog.findDatabase(name)
-                .orElseThrow(() ->
-                        new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
+        return readCatalog().getTable(databaseName, table.name());
     }
 
     private Duration getCoordinatorTimeout() {

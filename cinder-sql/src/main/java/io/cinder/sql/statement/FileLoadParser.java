@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /// Parses [FileLoadStatement] in the syntax of Doris and of StarRocks.
 public final class FileLoadParser {
@@ -26,20 +25,17 @@ public final class FileLoadParser {
             return Optional.of(parseLoadLabel(tokens));
         }
         if (tokens.accept("SHOW LOAD")) {
-            return Optional.of(new FileLoadStatement.ShowLoad(parseDatabaseName(tokens), RowFilter.parse(tokens)));
+            return Optional.of(
+                    new FileLoadStatement.ShowLoad(ShowParser.parseDatabaseClause(tokens), RowFilter.parse(tokens)));
         }
         if (!tokens.accept("CANCEL LOAD")) {
             return Optional.empty();
         }
-        String databaseName = parseDatabaseName(tokens);
+        String databaseName = ShowParser.parseDatabaseClause(tokens);
         if (!tokens.isAt("WHERE")) {
             throw tokens.createError("WHERE");
         }
         return Optional.of(new FileLoadStatement.CancelLoad(databaseName, RowFilter.parse(tokens)));
-    }
-
-    private static @Nullable String parseDatabaseName(TokenCursor tokens) {
-        return tokens.accept("FROM", "IN") ? tokens.parseIdentifier() : null;
     }
 
     private static FileLoadStatement parseLoadLabel(TokenCursor tokens) {

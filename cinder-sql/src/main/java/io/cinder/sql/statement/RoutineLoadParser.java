@@ -49,7 +49,7 @@ public final class RoutineLoadParser {
             return new RoutineLoadStatement.Show(
                     job.databaseName(), job.name(), includesStopped, RowFilter.parse(tokens));
         }
-        String databaseName = tokens.accept("FROM") ? tokens.parseIdentifier() : null;
+        String databaseName = ShowParser.parseDatabaseClause(tokens);
         return new RoutineLoadStatement.Show(databaseName, null, includesStopped, RowFilter.parse(tokens));
     }
 

@@ -44,7 +44,7 @@ public final class ShowParser {
     }
 
     /// Parses `[FROM database]`.
-    public static @Nullable String parseDatabaseClause(TokenCursor tokens) {
+    static @Nullable String parseDatabaseClause(TokenCursor tokens) {
         return tokens.accept("FROM", "IN") ? tokens.parseIdentifier() : null;
     }
 

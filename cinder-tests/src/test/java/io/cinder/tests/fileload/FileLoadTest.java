@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.cli.Main;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.client.ClientException;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
@@ -19,7 +21,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -243,7 +244,7 @@ class FileLoadTest {
                 .build();
         server.start();
         try {
-            Map<String, String> source = new HashMap<>(Map.of(
+            Map<String, String> source = Map.of(
                     "s3.endpoint",
                     "http://127.0.0.1:" + server.getPort(),
                     "s3.region",
@@ -253,14 +254,30 @@ class FileLoadTest {
                     "s3.secret_key",
                     "wrong-" + secret,
                     "use_path_style",
-                    "true"));
+                    "true");
             List<String> patterns = List.of("s3://exports/day/*.csv");
             assertThatThrownBy(() -> job.submit("sales", patterns, source, Map.of()))
                     .hasMessageContaining("403")
                     .hasMessageNotContaining(secret);
 
-            source.put("s3.secret_key", secret);
-            job.submit("sales", patterns, source, Map.of("split_size", "30000"));
+            CommandOutput output = NativeTool.requireTool("env")
+                    .run(
+                            "AWS_ENDPOINT_URL=" + source.get("s3.endpoint"),
+                            "AWS_REGION=us-east-1",
+                            "AWS_ACCESS_KEY_ID=loader",
+                            "AWS_SECRET_ACCESS_KEY=" + secret,
+                            "AWS_SESSION_TOKEN=",
+                            System.getProperty("java.home") + "/bin/java",
+                            "--class-path=" + System.getProperty("java.class.path"),
+                            Main.class.getName(),
+                            "load",
+                            "--dir=" + cluster.getLocalCluster().getDirectory(),
+                            "--table=" + database + ".sales",
+                            "--label=nightly",
+                            "-ouse_path_style=true",
+                            "-osplit_size=30000",
+                            patterns.getFirst());
+            assertThat(output.text()).contains("LOADED: 10000 rows").doesNotContain(secret);
             assertThat(job.waitUntilEnded(_ -> {}).errorMessage()).isEmpty();
         } finally {
             server.stop();

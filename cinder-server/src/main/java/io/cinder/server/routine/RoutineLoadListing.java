@@ -3,7 +3,6 @@ package io.cinder.server.routine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Maps;
 import io.cinder.core.error.CinderException;
-import io.cinder.core.schema.DataType;
 import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.ListRoutineTasks;
@@ -16,8 +15,6 @@ import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.RowFilter;
 import java.time.Duration;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// producer has just written are missing from the table.
 ///
 /// @param lags null if the job has stopped or the broker gave `brokerError`
-record JobListing(
+record RoutineLoadListing(
         VisibleJob visible,
         List<ListRoutineTasks.Task> tasks,
         @Nullable Map<Integer, Long> lags,
@@ -41,15 +38,12 @@ record JobListing(
     /// An operator needs the listing most when the brokers are down.
     private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(3);
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final ResultTable<JobListing> COLUMNS = new ResultTable<JobListing>()
+    private static final ResultTable<RoutineLoadListing> COLUMNS = new ResultTable<RoutineLoadListing>()
             .addNumber("Id", row -> row.getJob().getId())
             .addText("Name", row -> row.getJob().name())
-            .addColumn(
-                    "CreateTime",
-                    DataType.DATETIME,
-                    row -> decodeTime(row.getJob().createEpochMillis()))
-            .addColumn("PauseTime", DataType.DATETIME, row -> row.findTimeOfState(State.PAUSED))
-            .addColumn("EndTime", DataType.DATETIME, row -> row.findTimeOfState(State.STOPPED))
+            .addTime("CreateTime", row -> row.getJob().createEpochMillis())
+            .addTime("PauseTime", row -> row.findChangeEpochMillis(State.PAUSED))
+            .addTime("EndTime", row -> row.findChangeEpochMillis(State.STOPPED))
             .addText("DbName", row -> row.visible.databaseName())
             .addText("TableName", row -> row.visible.table().getName())
             .addText("State", row -> row.getJob().state())
@@ -61,7 +55,7 @@ record JobListing(
                     "DataSourceProperties",
                     row -> JSON.valueToTree(
                             KafkaSettings.maskSecrets(row.getJob().spec().sourceProperties())))
-            .addText("Statistic", JobListing::formatStatistics)
+            .addText("Statistic", RoutineLoadListing::formatStatistics)
             // As in Doris, the progress is the last consumed offset, as a string.
             .addText(
                     "Progress",
@@ -69,27 +63,27 @@ record JobListing(
                             Maps.transformValues(row.getNextOffsets(), offset -> Long.toString(offset - 1))))
             .addText("NextOffsets", row -> JSON.valueToTree(row.getNextOffsets()))
             .addText("Lag", row -> row.lags == null ? null : JSON.valueToTree(row.lags))
-            .addText("Tasks", JobListing::formatTasks)
+            .addText("Tasks", RoutineLoadListing::formatTasks)
             .addText("ReasonOfStateChanged", row -> row.getJob().reason())
-            .addText("OtherMsg", JobListing::formatTransientErrors);
+            .addText("OtherMsg", RoutineLoadListing::formatTransientErrors);
 
     static StatementResult createResult(
             List<VisibleJob> jobs, EventLog.Connector connector, RowFilter filter, StatementContext context) {
         List<ListRoutineTasks.Task> allTasks =
                 context.callCoordinator(new ListRoutineTasks()).tasks();
-        List<CompletableFuture<JobListing>> rows =
+        List<CompletableFuture<RoutineLoadListing>> rows =
                 jobs.stream().map(job -> describeJob(job, allTasks, connector)).toList();
         return COLUMNS.createResult(rows.stream().map(context::await).toList(), filter);
     }
 
-    private static CompletableFuture<JobListing> describeJob(
+    private static CompletableFuture<RoutineLoadListing> describeJob(
             VisibleJob visible, List<ListRoutineTasks.Task> allTasks, EventLog.Connector connector) {
         RoutineLoadJob job = visible.getJob();
         List<ListRoutineTasks.Task> tasks = allTasks.stream()
                 .filter(task -> task.report().jobId() == job.getId() && job.state() == State.RUNNING)
                 .toList();
         if (!job.isActive()) {
-            return CompletableFuture.completedFuture(new JobListing(visible, tasks, null, ""));
+            return CompletableFuture.completedFuture(new RoutineLoadListing(visible, tasks, null, ""));
         }
         EventLog log = connector.connect(job.spec());
         TopicOffsets offsets = visible.status().offsets();
@@ -99,11 +93,11 @@ record JobListing(
                     return log.findOffsets(
                             job.spec().listPartitions(topic.partitionCount()), new EventLog.OffsetQuery.End());
                 })
-                .thenApply(endOffsets -> new JobListing(visible, tasks, offsets.computeLags(endOffsets), ""))
-                .exceptionally(failure -> new JobListing(
+                .thenApply(endOffsets -> new RoutineLoadListing(visible, tasks, offsets.computeLags(endOffsets), ""))
+                .exceptionally(failure -> new RoutineLoadListing(
                         visible, tasks, null, CinderException.from(failure).getMessage()))
                 .completeOnTimeout(
-                        new JobListing(
+                        new RoutineLoadListing(
                                 visible,
                                 tasks,
                                 null,
@@ -120,16 +114,14 @@ record JobListing(
         return visible.status().offsets().getOffsets();
     }
 
-    private @Nullable LocalDateTime findTimeOfState(State state) {
-        return getJob().state() == state ? decodeTime(getJob().changeEpochMillis()) : null;
+    private @Nullable Long findChangeEpochMillis(State state) {
+        return getJob().state() == state ? getJob().changeEpochMillis() : null;
     }
 
     private String formatStatistics() {
         LoadCounters counters = visible.status().counters();
         return JSON.createObjectNode()
-                .put(
-                        "totalRows",
-                        counters.loadedRowCount() + counters.rejectedRowCount() + counters.unselectedRowCount())
+                .put("totalRows", counters.getTotalRowCount())
                 .put("loadedRows", counters.loadedRowCount())
                 .put("errorRows", counters.rejectedRowCount())
                 .put("unselectedRows", counters.unselectedRowCount())
@@ -152,9 +144,5 @@ record JobListing(
                 .filter(message -> !message.isEmpty())
                 .distinct()
                 .collect(Collectors.joining("; "));
-    }
-
-    private static LocalDateTime decodeTime(long epochMillis) {
-        return LocalDateTime.ofEpochSecond(epochMillis / 1_000, 0, ZoneOffset.UTC);
     }
 }

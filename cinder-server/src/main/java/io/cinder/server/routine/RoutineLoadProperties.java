@@ -2,24 +2,24 @@ package io.cinder.server.routine;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
+import io.cinder.format.OptionReader;
 import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /// Validates the properties that define a routine load.
-final class JobProperties {
+final class RoutineLoadProperties {
     static final String PARTITIONS = "kafka_partitions";
 
     private static final String TOPIC = "kafka_topic";
@@ -36,10 +36,10 @@ final class JobProperties {
     private static final Pattern TOPIC_NAME = Pattern.compile("[\\w.-]{1,249}");
     // The defaults of Doris.
     private static final int DEFAULT_TASK_COUNT = 5;
-    private static final int DEFAULT_BATCH_ROW_COUNT = 200_000;
+    private static final long DEFAULT_BATCH_ROW_COUNT = 200_000;
     private static final int BATCHES_PER_ERROR_WINDOW = 10;
 
-    private JobProperties() {}
+    private RoutineLoadProperties() {}
 
     static RoutineLoadSpec parseSpec(Map<String, String> properties, Map<String, String> sourceProperties) {
         checkNames(
@@ -50,8 +50,8 @@ final class JobProperties {
                 "FROM KAFKA",
                 sourceProperties.keySet(),
                 Iterables.concat(List.of(KafkaSettings.BROKER_LIST, TOPIC, PARTITIONS), KafkaSettings.PROPERTY_NAMES));
-        BATCH_BOUND_MINIMUMS.forEach(
-                (name, minimum) -> parseNumber(properties, name, minimum, minimum, Long.MAX_VALUE));
+        var reader = new OptionReader(properties);
+        BATCH_BOUND_MINIMUMS.forEach((name, minimum) -> reader.findInteger(minimum, Long.MAX_VALUE, name));
         InputOptions input = InputOptions.parse(properties, InputDialect.NATIVE);
         if (input.format() == InputFormat.PARQUET
                 || input.needsDecoding()
@@ -68,15 +68,17 @@ final class JobProperties {
                 topic,
                 properties.getOrDefault(OFFSET_GROUP, ""),
                 parsePartitions(sourceProperties.getOrDefault(PARTITIONS, "")),
-                (int) parseNumber(properties, TASK_COUNT, DEFAULT_TASK_COUNT, 1, RoutineLoadSpec.MAX_PARTITION_COUNT),
-                parseTolerance(properties),
+                reader.findInteger(1, RoutineLoadSpec.MAX_PARTITION_COUNT, TASK_COUNT)
+                        .map(Long::intValue)
+                        .orElse(DEFAULT_TASK_COUNT),
+                readTolerance(reader),
                 new TreeMap<>(properties),
                 new TreeMap<>(sourceProperties));
     }
 
     static List<Integer> parsePartitions(String text) {
         List<Integer> partitions = splitList(text).stream()
-                .map(item -> (int) parseNumber(PARTITIONS, item, 0, RoutineLoadSpec.MAX_PARTITION_COUNT - 1))
+                .map(RoutineLoadProperties::parsePartition)
                 .toList();
         if (new HashSet<>(partitions).size() < partitions.size()) {
             throw createError("kafka_partitions='%s' repeats a partition".formatted(text));
@@ -93,18 +95,15 @@ final class JobProperties {
     }
 
     /// Either limit alone allows skipping. If both are set, both apply.
-    private static RoutineLoadSpec.ErrorTolerance parseTolerance(Map<String, String> properties) {
-        Double maxRatio = Doubles.tryParse(properties.getOrDefault(MAX_FILTER_RATIO, "1"));
-        if (maxRatio == null || !(maxRatio >= 0 && maxRatio <= 1)) {
-            throw createError("max_filter_ratio must be a number from 0 to 1, but is '%s'"
-                    .formatted(properties.get(MAX_FILTER_RATIO)));
-        }
-        long defaultRowCount = properties.containsKey(MAX_FILTER_RATIO) ? Long.MAX_VALUE : 0;
+    private static RoutineLoadSpec.ErrorTolerance readTolerance(OptionReader reader) {
+        Optional<Double> maxRatio = reader.findRatio(MAX_FILTER_RATIO);
         return new RoutineLoadSpec.ErrorTolerance(
-                parseNumber(properties, MAX_ERROR_NUMBER, defaultRowCount, 0, Long.MAX_VALUE),
-                maxRatio,
+                reader.findInteger(0, Long.MAX_VALUE, MAX_ERROR_NUMBER)
+                        .orElse(maxRatio.isPresent() ? Long.MAX_VALUE : 0),
+                maxRatio.orElse(1.0),
                 BATCHES_PER_ERROR_WINDOW
-                        * parseNumber(properties, MAX_BATCH_ROWS, DEFAULT_BATCH_ROW_COUNT, 1, Integer.MAX_VALUE));
+                        * reader.findInteger(1, Integer.MAX_VALUE, MAX_BATCH_ROWS)
+                                .orElse(DEFAULT_BATCH_ROW_COUNT));
     }
 
     private static void checkNames(String clause, Collection<String> names, Iterable<String> knownNames) {
@@ -116,17 +115,10 @@ final class JobProperties {
         }
     }
 
-    private static long parseNumber(
-            Map<String, String> properties, String name, long defaultValue, long min, long max) {
-        String text = properties.get(name);
-        return text == null ? defaultValue : parseNumber(name, text, min, max);
-    }
-
-    private static long parseNumber(String name, String text, long min, long max) {
-        Long value = Longs.tryParse(text);
-        if (value == null || value < min || value > max) {
-            throw createError("%s must be an integer from %d to %d, but is '%s'".formatted(name, min, max, text));
-        }
-        return value;
+    private static int parsePartition(String text) {
+        var reader = new OptionReader(Map.of(PARTITIONS, text));
+        return reader.findInteger(0, RoutineLoadSpec.MAX_PARTITION_COUNT - 1, PARTITIONS)
+                .orElseThrow()
+                .intValue();
     }
 }

@@ -1,13 +1,12 @@
 package io.cinder.server.fileload;
 
-import com.google.common.primitives.Longs;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
+import static io.cinder.format.OptionReader.checkOption;
+
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
 import io.cinder.format.InputOptions;
+import io.cinder.format.OptionReader;
 import io.cinder.load.file.FileOptions;
-import io.cinder.load.push.PushOptions;
 import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.InputFile;
 import io.cinder.sql.statement.FileLoadStatement;
@@ -15,17 +14,16 @@ import io.cinder.sql.statement.PartitionNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /// The `PROPERTIES` of `LOAD LABEL`. Those that do not concern the job are defaults for its input options.
-final class JobProperties {
+final class FileLoadProperties {
     /// The default of Doris.
-    private static final String DEFAULT_TIMEOUT_SECONDS = "14400";
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofHours(4);
 
     /// Larger splits give larger pieces and fewer log entries. Smaller ones spread a small load over all nodes,
     /// and keep what a failure repeats to a few percent.
@@ -37,28 +35,29 @@ final class JobProperties {
     private static final List<String> IGNORED_NAMES =
             List.of("exec_mem_limit", "load_mem_limit", "load_parallelism", "send_batch_parallelism", "priority");
 
-    private final Map<String, String> remaining;
+    private final Map<String, String> inputOptions;
     private final Duration timeout;
     private final double maxFilterRatio;
-    private final OptionalLong splitBytes;
+    private final Optional<Long> splitBytes;
     private final boolean overwrites;
     private final long unchangedSinceIndex;
 
-    JobProperties(Map<String, String> properties) {
-        remaining = new TreeMap<>(properties);
-        IGNORED_NAMES.forEach(remaining::remove);
-        timeout = PushOptions.parseTimeout(
-                Objects.requireNonNullElse(remaining.remove("timeout"), DEFAULT_TIMEOUT_SECONDS));
-        maxFilterRatio = PushOptions.parseFilterRatio(remaining.remove("max_filter_ratio"));
-        splitBytes = removePositiveNumber("split_size");
-        overwrites = removeFlag("overwrite");
-        boolean forces = removeFlag("overwrite_force");
-        OptionalLong snapshot = removePositiveNumber("overwrite_snapshot");
+    FileLoadProperties(Map<String, String> properties) {
+        var reader = new OptionReader(properties);
+        timeout = reader.findTimeout("timeout").orElse(DEFAULT_TIMEOUT);
+        maxFilterRatio = reader.findRatio("max_filter_ratio").orElse(0.0);
+        splitBytes = reader.findInteger(1, Long.MAX_VALUE, "split_size");
+        overwrites = reader.findFlag("overwrite").orElse(false);
+        boolean forces = reader.findFlag("overwrite_force").orElse(false);
+        Optional<Long> snapshot = reader.findInteger(1, Long.MAX_VALUE, "overwrite_snapshot");
+        inputOptions = new TreeMap<>(properties);
+        inputOptions.keySet().retainAll(reader.findUnreadNames());
+        IGNORED_NAMES.forEach(inputOptions::remove);
         checkOption(
                 overwrites || (!forces && snapshot.isEmpty()),
                 "overwrite_force and overwrite_snapshot require overwrite=true");
         checkOption(!forces || snapshot.isEmpty(), "overwrite_force contradicts overwrite_snapshot");
-        unchangedSinceIndex = forces ? Long.MAX_VALUE : snapshot.orElse(0);
+        unchangedSinceIndex = forces ? FileLoadSpec.Overwrite.FORCED : snapshot.orElse(0L);
     }
 
     Duration getTimeout() {
@@ -78,7 +77,7 @@ final class JobProperties {
 
     /// Unlike an HTTP header, a property with an unknown name is certainly a mistake.
     Map<String, String> resolveOptions(FileLoadStatement.DataDescription description) {
-        Map<String, String> options = new TreeMap<>(remaining);
+        Map<String, String> options = new TreeMap<>(inputOptions);
         options.putAll(description.options());
         Set<String> unknownNames = new TreeSet<>(InputOptions.findUnknownNames(options));
         unknownNames.remove(FileOptions.COLUMNS_FROM_PATH);
@@ -111,29 +110,5 @@ final class JobProperties {
                         || key == Values.encodeDateTime(partitioning.unit().getPeriodStart(Values.decodeDateTime(key))),
                 "Partition '%s' does not name the start of a %s".formatted(name, partitioning.unit()));
         return key;
-    }
-
-    private boolean removeFlag(String name) {
-        String text = Objects.requireNonNullElse(remaining.remove(name), "false");
-        checkOption(
-                text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"),
-                "%s must be true or false, but is '%s'".formatted(name, text));
-        return Boolean.parseBoolean(text);
-    }
-
-    private OptionalLong removePositiveNumber(String name) {
-        String text = remaining.remove(name);
-        if (text == null) {
-            return OptionalLong.empty();
-        }
-        long value = Objects.requireNonNullElse(Longs.tryParse(text), 0L);
-        checkOption(value > 0, "%s must be a positive integer, but is '%s'".formatted(name, text));
-        return OptionalLong.of(value);
-    }
-
-    private static void checkOption(boolean isValid, String message) {
-        if (!isValid) {
-            throw new CinderException(ErrorCode.INVALID_OPTION, message);
-        }
     }
 }

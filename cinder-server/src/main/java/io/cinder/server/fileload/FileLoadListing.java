@@ -1,28 +1,24 @@
 package io.cinder.server.fileload;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.cinder.core.schema.DataType;
 import io.cinder.protocol.fileload.FileLoadStatus;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.server.sql.ResultTable;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /// The columns of `SHOW LOAD`, with the names of Doris.
-final class JobListing {
+final class FileLoadListing {
     /// Loading the splits takes about this share of a job's time, and merging them takes the rest.
     private static final int SPLIT_PHASE_PERCENT = 90;
 
-    private JobListing() {}
+    private FileLoadListing() {}
 
     static ResultTable<FileLoadStatus> createTable() {
         return new ResultTable<FileLoadStatus>()
                 .addNumber("JobId", job -> job.transaction().id().value())
                 .addText("Label", job -> job.transaction().label())
-                .addText("State", JobListing::formatState)
-                .addText("Progress", JobListing::formatProgress)
+                .addText("State", FileLoadListing::formatState)
+                .addText("Progress", FileLoadListing::formatProgress)
                 .addText("Type", _ -> "BROKER")
                 .addText(
                         "EtlInfo",
@@ -40,12 +36,9 @@ final class JobListing {
                         job -> job.transaction().status() instanceof TransactionRecord.Aborted aborted
                                 ? aborted.reason()
                                 : null)
-                .addColumn(
-                        "CreateTime",
-                        DataType.ofDateTime(3),
-                        job -> toDateTime(job.transaction().beginEpochMillis()))
-                .addColumn("LoadFinishTime", DataType.ofDateTime(3), JobListing::findFinishTime)
-                .addText("JobDetails", JobListing::formatDetails)
+                .addTime("CreateTime", job -> job.transaction().beginEpochMillis())
+                .addTime("LoadFinishTime", FileLoadListing::findFinishEpochMillis)
+                .addText("JobDetails", FileLoadListing::formatDetails)
                 .addNumber("TransactionId", job -> job.transaction().id().value());
     }
 
@@ -90,15 +83,11 @@ final class JobListing {
                 .toString();
     }
 
-    private static @Nullable LocalDateTime findFinishTime(FileLoadStatus job) {
+    private static @Nullable Long findFinishEpochMillis(FileLoadStatus job) {
         return switch (job.transaction().status()) {
-            case TransactionRecord.Committed committed -> toDateTime(committed.commitEpochMillis());
-            case TransactionRecord.Aborted aborted -> toDateTime(aborted.abortEpochMillis());
+            case TransactionRecord.Committed committed -> committed.commitEpochMillis();
+            case TransactionRecord.Aborted aborted -> aborted.abortEpochMillis();
             default -> null;
         };
-    }
-
-    private static LocalDateTime toDateTime(long epochMillis) {
-        return LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), ZoneOffset.UTC);
     }
 }
