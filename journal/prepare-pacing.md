@@ -25,5 +25,7 @@ could add 10,000 segments a second. With compaction removing 20, 200 or 2,000 a 
 is refused, and loads run at over 90% of the compaction rate.
 
 The first model removed 100 segments every 50 ms for the highest rate, and reached only 15,942 of 20,000 loads: a merge
-that needs 100 segments starts only after pacing has. The model now merges 20 at a time. The finding stands as a constraint
-on compaction, which must start below 90 segments and starts at 64.
+that needs 100 segments starts only after pacing has. We changed the model to merge 20 at a time, and assumed that
+real merges of 64 were small enough. That was wrong: with 64, only 15,450 loads ran. The interval after a burst came from a
+count that the next merge had already made obsolete, and compaction was idle for the rest of it. A report that clears the
+debt now ends the interval, and the model passes with merges of 20, 64 and 100.

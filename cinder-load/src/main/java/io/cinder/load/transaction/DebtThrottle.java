@@ -2,6 +2,7 @@ package io.cinder.load.transaction;
 
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -34,6 +35,7 @@ final class DebtThrottle {
         final Map<TabletId, TabletDebt> tablets = new LinkedHashMap<>();
         final Queue<Waiter> waiters = new ArrayDeque<>();
         boolean paused;
+        Cancellable pauseTimer = () -> {};
     }
 
     private final Scheduler scheduler;
@@ -63,6 +65,12 @@ final class DebtThrottle {
                     counts, sortedCounts[replicaCount / 2], scheduler.getNanoTime() + COUNT_LIFETIME_NANOS);
             tables.computeIfAbsent(tableId, _ -> new TableDebt()).tablets.put(tablet.id(), debt);
         }
+        if (table != null
+                && previous != null
+                && previous.medianSegmentCount() > config.debtStartSegmentCount()
+                && sortedCounts[replicaCount / 2] <= config.debtStartSegmentCount()) {
+            endPauseIfNoDebt(tableId, table);
+        }
     }
 
     /// Runs `action`, which adds up to `segmentsPerTablet` segments to tablets of the table, now or after a delay.
@@ -80,6 +88,14 @@ final class DebtThrottle {
         }
     }
 
+    /// Otherwise fast compaction would be idle for the rest of an interval that an outdated count determined.
+    private void endPauseIfNoDebt(TableId tableId, TableDebt table) {
+        if (table.paused && computeNanosPerSegment(table) == 0) {
+            table.pauseTimer.cancel();
+            table.pauseTimer = scheduler.schedule(Duration.ZERO, () -> admitWaiters(tableId, table));
+        }
+    }
+
     private void admitWaiters(TableId tableId, TableDebt table) {
         long nanosPerSegment = computeNanosPerSegment(table);
         table.paused = false;
@@ -88,7 +104,8 @@ final class DebtThrottle {
             if (nanosPerSegment > 0) {
                 table.paused = true;
                 long intervalNanos = Math.min(nanosPerSegment * waiter.segmentsPerTablet(), MAX_INTERVAL_NANOS);
-                scheduler.schedule(Duration.ofNanos(intervalNanos), () -> admitWaiters(tableId, table));
+                table.pauseTimer =
+                        scheduler.schedule(Duration.ofNanos(intervalNanos), () -> admitWaiters(tableId, table));
             }
             waiter.action().run();
         }

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DebtThrottleTest {
     private static final TableId TABLE_ID = new TableId(1);
@@ -38,16 +38,16 @@ class DebtThrottleTest {
         assertThat(loadCount).isEqualTo(100);
     }
 
-    /// Fifty clients could add 10,000 segments a second. For ten seconds, each merge removes 20.
+    /// Fifty clients could add 10,000 segments a second. Compaction runs for ten seconds, and real merges take 64.
     @ParameterizedTest
-    @ValueSource(ints = {20, 200, 2_000})
-    void matchesCompactionRateAndStaysBelowTwoHundredSegments(int mergedSegmentsPerSecond) {
+    @CsvSource({"20, 20", "200, 20", "2000, 20", "20, 64", "200, 64", "2000, 64", "2000, 100"})
+    void matchesCompactionRateAndStaysBelowTwoHundredSegments(int mergedSegmentsPerSecond, int segmentsPerMerge) {
         for (int index = 0; index < 50; index++) {
             runClient();
         }
-        for (int step = 0; step < mergedSegmentsPerSecond / 2; step++) {
-            simulation.runFor(Duration.ofSeconds(20).dividedBy(mergedSegmentsPerSecond));
-            segmentCount = Math.max(0, segmentCount - 20);
+        for (int step = 0; step < 10 * mergedSegmentsPerSecond / segmentsPerMerge; step++) {
+            simulation.runFor(Duration.ofSeconds(segmentsPerMerge).dividedBy(mergedSegmentsPerSecond));
+            segmentCount = Math.max(0, segmentCount - segmentsPerMerge);
         }
         assertThat(maxSegmentCount).isLessThan(200);
         assertThat(loadCount).isGreaterThan(9 * mergedSegmentsPerSecond);
