@@ -119,8 +119,8 @@ public final class NodeServer {
                 Runtime.getRuntime().maxMemory(),
                 process.environment.workers(),
                 loader.config().pipeline());
-        process.createOnEventLoop(
-                () -> new FileTaskRunner(node, fileTaskConfig, fileSources, storage.getPieceMerger()));
+        process.createOnEventLoop(() ->
+                new FileTaskRunner(node, fileTaskConfig, fileSources, storage.getPieceMerger(), process.registry));
         var routineLoadConfig = RoutineLoadConfig.forHeap(Runtime.getRuntime().maxMemory());
         process.createOnEventLoop(() ->
                 new RoutineLoadService(loader, this::connectToKafka, routineLoadConfig, process.registry).start());

@@ -11,6 +11,8 @@ import io.cinder.protocol.fileload.PollFileTask;
 import io.cinder.protocol.fileload.StartFileTask;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.staging.PieceMerger;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,10 +39,28 @@ public final class FileTaskRunner {
     private final FileTaskConfig config;
     private final FileSource.Factory sources;
     private final PieceMerger merger;
+    private final Counter endedTasks;
+    private final Counter splitBytes;
     private final Map<Long, RunningTask> tasks = new HashMap<>();
     private int usedSlotCount;
 
-    public FileTaskRunner(NodeContext node, FileTaskConfig config, FileSource.Factory sources, PieceMerger merger) {
+    public FileTaskRunner(
+            NodeContext node,
+            FileTaskConfig config,
+            FileSource.Factory sources,
+            PieceMerger merger,
+            PrometheusRegistry registry) {
+        this.endedTasks = Counter.builder()
+                .name("cinder_file_load_tasks_total")
+                .help("Split and merge tasks of file loads by outcome: OK or an error code")
+                .labelNames("outcome")
+                .withoutExemplars()
+                .register(registry);
+        this.splitBytes = Counter.builder()
+                .name("cinder_file_load_bytes_total")
+                .help("Input of completed splits, whether or not their jobs commit")
+                .withoutExemplars()
+                .register(registry);
         this.node = node;
         this.scheduler = node.environment().scheduler();
         this.config = config;
@@ -64,7 +84,11 @@ public final class FileTaskRunner {
             var task = new RunningTask(request.taskId(), request.task());
             tasks.put(request.taskId(), task);
             usedSlotCount++;
-            Futures.addCallback(task.result, scheduler, _ -> usedSlotCount--, _ -> usedSlotCount--);
+            Futures.addCallback(
+                    task.result,
+                    scheduler,
+                    this::recordResult,
+                    failure -> releaseSlot(failure.getCode().name()));
             renewLease(request.taskId(), task);
         }
         return CompletableFuture.completedFuture(new StartFileTask.Response(config.slotCount()));
@@ -80,6 +104,24 @@ public final class FileTaskRunner {
         CompletableFuture<PollFileTask.Response> response = task.result.thenApply(PollFileTask.Response::new);
         scheduler.schedule(PollFileTask.MAX_WAIT, () -> response.complete(new PollFileTask.Response(null)));
         return response;
+    }
+
+    private void recordResult(FileTaskResult result) {
+        switch (result) {
+            case FileTaskResult.SplitLoaded split
+            when split.error() != null -> releaseSlot(ErrorCode.MALFORMED_INPUT.name());
+            case FileTaskResult.SplitLoaded split -> {
+                splitBytes.inc(split.counters().inputBytes());
+                releaseSlot("OK");
+            }
+            case FileTaskResult.TabletsMerged _ -> releaseSlot("OK");
+            case FileTaskResult.PiecesLost _ -> releaseSlot(ErrorCode.CORRUPT_DATA.name());
+        }
+    }
+
+    private void releaseSlot(String outcome) {
+        usedSlotCount--;
+        endedTasks.labelValues(outcome).inc();
     }
 
     private void renewLease(long taskId, RunningTask task) {

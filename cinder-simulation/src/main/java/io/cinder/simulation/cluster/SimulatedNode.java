@@ -119,7 +119,7 @@ public final class SimulatedNode extends SimulatedServer {
         var loader = new Loader(context, settings.load(), registry);
         var pushes = new PushService(loader, registry);
         extraServices.forEach(starter -> starter.accept(loader));
-        var _ = new FileTaskRunner(context, settings.fileTasks(), _ -> fileStore, storage.getPieceMerger());
+        var _ = new FileTaskRunner(context, settings.fileTasks(), _ -> fileStore, storage.getPieceMerger(), registry);
         var memoryPool = new QueryMemoryPool(QUERY_MEMORY_BYTES, QUERY_MEMORY_BYTES);
         new ScanService(
                         context.environment(),

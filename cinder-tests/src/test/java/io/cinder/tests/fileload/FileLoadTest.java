@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.cli.Main;
 import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.client.ClientException;
 import io.cinder.client.Push;
@@ -24,6 +25,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
 import org.gaul.s3proxy.S3Proxy;
@@ -126,6 +128,10 @@ class FileLoadTest {
         assertThat(status.details().path("UnselectedRows").asInt()).isEqualTo(2);
         assertThat(cluster.queryRows(database, "SELECT * FROM sales ORDER BY id"))
                 .containsExactly("10|2027-01-05|A", "30|2027-01-05|C");
+        assertThat(IntStream.range(0, cluster.getNodes().size()))
+                .anyMatch(index -> cluster.sendRequest(index, RawRequest.ofGet("/metrics"))
+                        .body()
+                        .contains("cinder_file_load_tasks_total{outcome=\"OK\"}"));
     }
 
     @Test
