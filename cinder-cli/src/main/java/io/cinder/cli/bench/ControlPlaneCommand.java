@@ -3,7 +3,6 @@ package io.cinder.cli.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.cli.cluster.ClusterOptions;
-import io.cinder.cli.cluster.Directories;
 import io.cinder.cli.cluster.DiskState;
 import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.LocalProcess;
@@ -12,6 +11,7 @@ import io.cinder.cli.cluster.TemporaryCluster;
 import io.cinder.cli.control.ControlTraffic;
 import io.cinder.cli.control.NodeFleet;
 import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.support.Directories;
 import io.cinder.cli.support.Waits;
 import io.cinder.cli.workload.RequestSamples;
 import java.io.IOException;

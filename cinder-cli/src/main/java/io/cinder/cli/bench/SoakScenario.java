@@ -1,8 +1,8 @@
 package io.cinder.cli.bench;
 
 import com.google.common.math.Quantiles;
-import io.cinder.cli.cluster.Directories;
 import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.support.Directories;
 import io.cinder.cli.workload.RequestSamples;
 import io.cinder.cli.workload.Traffic;
 import java.util.ArrayList;

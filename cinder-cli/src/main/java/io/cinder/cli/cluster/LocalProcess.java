@@ -3,6 +3,7 @@ package io.cinder.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.cli.support.Directories;
 import io.cinder.cli.support.RawHttpClient;
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;

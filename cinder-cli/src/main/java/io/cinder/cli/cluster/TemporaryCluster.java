@@ -1,5 +1,6 @@
 package io.cinder.cli.cluster;
 
+import io.cinder.cli.support.Directories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;

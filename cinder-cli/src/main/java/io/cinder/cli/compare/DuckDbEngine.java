@@ -1,6 +1,6 @@
 package io.cinder.cli.compare;
 
-import io.cinder.cli.cluster.Directories;
+import io.cinder.cli.support.Directories;
 import io.cinder.cli.workload.RequestSample;
 import java.io.IOException;
 import java.nio.file.Path;

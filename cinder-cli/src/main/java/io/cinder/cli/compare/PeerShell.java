@@ -3,8 +3,8 @@ package io.cinder.cli.compare;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.cinder.cli.cluster.Directories;
 import io.cinder.cli.cluster.ProcessStatistics;
+import io.cinder.cli.support.Directories;
 import io.cinder.cli.support.JsonText;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;

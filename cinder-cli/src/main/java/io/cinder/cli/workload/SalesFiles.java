@@ -3,7 +3,7 @@ package io.cinder.cli.workload;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.cinder.cli.cluster.Directories;
+import io.cinder.cli.support.Directories;
 import io.cinder.cli.support.RemoteFileLoad;
 import java.io.IOException;
 import java.io.UncheckedIOException;

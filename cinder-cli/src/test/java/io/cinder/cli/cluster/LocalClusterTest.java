@@ -2,6 +2,7 @@ package io.cinder.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.cli.support.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.cinder.tests.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.cli.cluster.ClusterOptions;
-import io.cinder.cli.cluster.Directories;
+import io.cinder.cli.support.Directories;
 import io.cinder.simulation.defect.Defect;
 import io.cinder.simulation.defect.DefectAgent;
 import io.cinder.tests.harness.CommandOutput;

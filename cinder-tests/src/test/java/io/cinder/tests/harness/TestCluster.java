@@ -33,6 +33,9 @@ public final class TestCluster implements Closeable {
     private TestCluster(TemporaryCluster temporary) {
         this.temporary = temporary;
         client = new CinderClient(temporary.getCluster().getClientConfig());
+        if (Boolean.getBoolean("cinder.keepClusters")) {
+            System.err.println("Cluster directory: " + temporary.keepDirectory());
+        }
     }
 
     /// Starts 3 coordinators and 4 nodes with small heaps.
@@ -41,21 +44,16 @@ public final class TestCluster implements Closeable {
     }
 
     public static TestCluster start(Consumer<ClusterOptions> customizer) {
-        var options = new ClusterOptions();
-        options.nodeHeapMebibytes = 512;
-        options.coordinatorHeapMebibytes = 256;
-        options.jvmOptions.add(ClusterOptions.QUICK_COMPILER_FLAG);
-        options.nodeSettings.put("warm-up", "false");
-        customizer.accept(options);
         try {
-            TemporaryCluster temporary = TemporaryCluster.start(options);
-            if (Boolean.getBoolean("cinder.keepClusters")) {
-                System.err.println("Cluster directory: " + temporary.keepDirectory());
-            }
-            return new TestCluster(temporary);
+            return new TestCluster(TemporaryCluster.start(createOptions(customizer)));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /// Writes the configuration, and launches nothing.
+    public static TestCluster create(Consumer<ClusterOptions> customizer) throws IOException {
+        return new TestCluster(TemporaryCluster.create(createOptions(customizer)));
     }
 
     public LocalCluster getLocalCluster() {
@@ -97,5 +95,15 @@ public final class TestCluster implements Closeable {
     public void close() throws IOException {
         client.close();
         temporary.close();
+    }
+
+    private static ClusterOptions createOptions(Consumer<ClusterOptions> customizer) {
+        var options = new ClusterOptions();
+        options.nodeHeapMebibytes = 512;
+        options.coordinatorHeapMebibytes = 256;
+        options.jvmOptions.add(ClusterOptions.QUICK_COMPILER_FLAG);
+        options.nodeSettings.put("warm-up", "false");
+        customizer.accept(options);
+        return options;
     }
 }

@@ -21,7 +21,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
 
 /// A real KRaft broker in this JVM, on loopback, with a plain listener and a secure one, by default with SASL.
-final class KafkaBroker implements Closeable {
+public final class KafkaBroker implements Closeable {
     static final String SASL_USER = "loader";
     static final String SASL_PASSWORD = "pass\"word;1";
 
@@ -30,7 +30,7 @@ final class KafkaBroker implements Closeable {
     private final Map<String, String> extraSettings;
     private KafkaRaftServer server;
 
-    KafkaBroker() throws Exception {
+    public KafkaBroker() throws Exception {
         this(Map.of());
     }
 
@@ -47,7 +47,7 @@ final class KafkaBroker implements Closeable {
         start();
     }
 
-    String getAddress() {
+    public String getAddress() {
         return formatAddress(0);
     }
 

@@ -1,4 +1,4 @@
-package io.cinder.cli.cluster;
+package io.cinder.cli.support;
 
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
@@ -30,7 +30,7 @@ public final class Directories {
         try (Stream<Path> paths = Files.walk(source)) {
             MoreFiles.createParentDirectories(target);
             for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
+                Files.copy(path, target.resolve(source.relativize(path).toString()));
             }
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
