@@ -10,7 +10,18 @@ The first 30 seeds had 2 failures, and 200 seeds after that fix had 3. With two 
 | A crash was armed on a stopped process, and fired after the faults had ended | The process is started first, so it crashes during recovery |
 | Bit flips destroyed both copies of a node's or a coordinator's identity; the process then asks for an empty directory | Bit flips spare the second copy. The operator's step is not simulated |
 
-None was a wrong answer.
+None was a wrong answer. An independent review of these and of two changes to the consensus tests found:
+
+| Change | Verdict |
+|---|---|
+| The supervisor | Too weak: a failing disk must keep the process up. It would also have hidden a node fenced by the delayed registration of its previous run. Removed; a starting node now retries, and registration is a compare-and-set |
+| Starting a process before arming its crash | As strict: it adds crashes during recovery |
+| Sparing the second identity copy | Too weak: that copy was never corrupt. Removed; the operator's step is simulated, and allowed only after flips of both copies |
+| Disarming crashes before the consensus progress check | As strict: an armed crash is a fault, and progress is promised after faults end |
+| An old instead of an empty disk in the forgotten-acknowledgement test | Right, and it fails if the leader keeps the acknowledgement. With an empty disk the entry was acknowledged in 5 of 6 seeds, because the new incarnation number is not yet above the old one. That is safe, and a second test now checks that the entry survives |
+
+A later change made the two-phase client abort by ID, after its own delayed abort by label had hit its next attempt. Review
+rejected it, because some connectors have only labels. The node now drops such a request if its client has disconnected.
 
 ## Random faults did not catch a commit on one acknowledgement
 
@@ -31,3 +42,19 @@ fixed set of 30 seeds detects the defect with it.
 200 seeds in one JVM took 0.87 CPU-seconds each, JIT compilation included, on a saturated 8-core machine. The target was
 0.2. A seed averaged 138 labels, 18 faults and 52 checked reads. In a profile of 1,322 samples, 39% were inside the
 reflective record codec, which makes it the first thing to optimize.
+
+That figure misled. In a run of 30 seeds, 59% of all samples were the JIT compiler. Every reload of a coordinator's state
+derived its codecs again, with new method handles; sharing them per class cut derivation from 14% to 2% of the simulation's
+thread. Encoding was left alone. 120 seeds then still took 1.09 CPU-seconds each, but 100,000 in one JVM took 0.167.
+
+## 100,000 seeds
+
+At commit 33323f9 they took 11 minutes on 26 cores: 1,840,511 faults, 13,547,829 labels and 4,786,425 checked reads. There
+was no wrong answer. 41 seeds missed a progress deadline, and 14 of them were replayed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 37, of which 10 replayed | Gaps, lag or moves remained. The first guess was a checkpoint blocked by a failed fsync. In fact rebalancing was still refilling the resumed node, at one move per 6 s | A new replica skips the repair delay, and a repair skips the checkpoint interval |
+| 1 | A follower downloaded the leader's corrupt checkpoint forever | The follower reports it, and the leader verifies its checkpoint |
+| 2 | An empty coordinator wrote one copy of its metadata, which was then corrupted; it waited for an operator | That counts as an empty disk |
+| 1 | A delayed probe gave two restarting coordinators a higher incarnation of the third than it had, so its replies never counted | Probes carry all known incarnations |

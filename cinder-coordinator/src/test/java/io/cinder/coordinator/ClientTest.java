@@ -1,10 +1,12 @@
 package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.metadata.ClusterSnapshot;
+import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -91,15 +93,50 @@ class ClientTest {
         cluster.call(commit);
         var later = cluster.metadata.takeSnapshot(List.of(table.id()), CoordinatorFixture.TIMEOUT);
         withheldFrames.forEach(network::deliverFrame);
-        assertThat(awaitVersions(earlier)).containsExactly(0);
-        assertThat(awaitVersions(later)).containsExactly(1);
+        assertThat(awaitVersions(earlier, table)).containsExactly(0);
+        assertThat(awaitVersions(later, table)).containsExactly(1);
     }
 
-    private long[] awaitVersions(CompletableFuture<ClusterSnapshot> snapshot) {
+    @Test
+    void readsTwoTablesAtOneLogIndexWhileLoadsCommit() {
+        TableDescriptor laterTable = cluster.createTable("returns", 1);
+        List<CompletableFuture<ClusterSnapshot>> snapshots = new ArrayList<>();
+        cluster.commitLoad(table, null, 0);
+        cluster.commitLoad(laterTable, null, 0);
+        for (int delayMillis = 0; delayMillis < 200; delayMillis++) {
+            cluster.simulation.schedule(
+                    Duration.ofMillis(delayMillis),
+                    () -> snapshots.add(cluster.metadata.takeSnapshot(
+                            List.of(table.id(), laterTable.id()), CoordinatorFixture.TIMEOUT)));
+        }
+        while (snapshots.size() < 200) {
+            cluster.commitLoad(table, null, 0);
+            cluster.commitLoad(laterTable, null, 0);
+        }
+
+        assertThat(snapshots)
+                .map(snapshot -> awaitVersions(snapshot, table)[0] - awaitVersions(snapshot, laterTable)[0])
+                .containsOnly(0L, 1L);
+    }
+
+    @Test
+    void refusesSnapshotOnFollower() {
+        var read = cluster.clientProcess
+                .getRpc()
+                .call(
+                        cluster.group.getAddresses().getLast(),
+                        new ReadSnapshot(0, 0, List.of()),
+                        CoordinatorFixture.TIMEOUT);
+
+        assertThatThrownBy(() -> cluster.simulation.await(read))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
+    }
+
+    private long[] awaitVersions(CompletableFuture<ClusterSnapshot> snapshot, TableDescriptor selectedTable) {
         return cluster.simulation
                 .await(snapshot)
                 .tables()
-                .get(table.id())
+                .get(selectedTable.id())
                 .partitions()
                 .get(0L)
                 .tabletVersions();

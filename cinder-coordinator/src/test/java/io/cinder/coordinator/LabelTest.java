@@ -103,4 +103,21 @@ class LabelTest {
         assertThat(cluster.call(new GetTransaction(winner)).transaction()).isEqualTo(records.get(1));
         assertThat(cluster.readLabel(table, "store-1").state()).isEqualTo(LabelState.UNKNOWN);
     }
+
+    @Test
+    void keepsOnlyLabelOfFinishedLoadWhateverItsTabletCount() {
+        TableDescriptor wideTable = cluster.createTable("wide", 64);
+        cluster.commitLoad(wideTable, "first", 0);
+        cluster.advanceSeconds(65);
+        int initialRecordCount = cluster.group.getLeader().dumpStore().size();
+
+        for (int index = 0; index < 100; index++) {
+            cluster.commitLoad(wideTable, "batch-" + index, 0);
+        }
+        cluster.advanceSeconds(65);
+
+        assertThat(cluster.group.getLeader().dumpStore()).hasSize(initialRecordCount + 100);
+        assertThat(cluster.call(cluster.createBegin(wideTable, "first")))
+                .isInstanceOf(BeginTransaction.LabelCommitted.class);
+    }
 }

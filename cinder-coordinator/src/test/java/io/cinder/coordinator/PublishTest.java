@@ -116,6 +116,22 @@ class PublishTest {
         assertThat(second.nextCursor()).isZero();
     }
 
+    @Test
+    void retainsBindingWhenNodeThatReportedItRestarts() {
+        ScriptedNode second = cluster.nodes.get(1);
+        second.maxReportedIndex = 0;
+        cluster.nodes.get(2).maxReportedIndex = 0;
+        CommitTransaction commit = cluster.commitLoad(table, "batch", 0);
+        cluster.advanceSeconds(1);
+
+        node.silent = true;
+        node.restart();
+        second.maxReportedIndex = Long.MAX_VALUE;
+        cluster.advanceSeconds(2);
+
+        assertThat(node.readAssignments().retainedCommits()).containsExactly(createEvent(commit, 1));
+    }
+
     private static PublishEvent.TransactionCommitted createEvent(CommitTransaction commit, long version) {
         return new PublishEvent.TransactionCommitted(
                 commit.transactionId(),

@@ -134,4 +134,16 @@ class CompactionTest {
         assertThat(cluster.simulation.await(cluster.sendPrepare(0, request))).isEqualTo(response);
         assertThat(cluster.getNode(0).getDisk().getSyncCount()).isEqualTo(syncCount);
     }
+
+    @Test
+    void mergesSegmentsWhoseSizesStrictlyDecrease() {
+        var cluster = new StorageCluster(12, StorageCluster.SMALL_CONFIG, 1);
+        for (int rowCount = 19_683; rowCount > 0; rowCount /= 3) {
+            cluster.runLoads(1, rowCount, ALL_NODES);
+        }
+        cluster.waitUntilSettled();
+
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThanOrEqualTo(4);
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.protocol.replica.Prepare;
+import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,27 @@ class PendingDataTest {
         cluster.coordinator.truncateEvents();
         simulation.getNetwork().healPartitions();
         cluster.waitUntilSettled();
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void keepsUnreadablePartOfOpenTransactionAndReclaimsOtherLogFiles() {
+        cluster.prepareLoad(load, 0);
+        cluster.restartNode(0);
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        List<String> logPaths =
+                disk.listFiles().stream().filter(path -> path.endsWith(".log")).toList();
+        disk.setUnreadable(logPaths.getFirst(), true);
+        cluster.runLoads(3, 100, ALL_NODES);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getStatistics(0).logLiveBytes())
+                .isPositive()
+                .isLessThanOrEqualTo(load.segments().stream()
+                        .mapToLong(segment -> segment.bytes().remaining())
+                        .sum());
+
+        disk.setUnreadable(logPaths.getFirst(), false);
+        cluster.commitLoad(load);
         cluster.assertReadsAreExact(ALL_NODES);
     }
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.load.SimulatedUpload;
 import io.cinder.load.TestRows;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.testkit.SimulatedProcess;
@@ -35,6 +37,7 @@ class LoadPipelineTest {
     private final Simulation simulation = new Simulation(7);
     private final SimulatedProcess process = simulation.addProcess("node");
     private final List<Load> loads = new ArrayList<>();
+    private TableDefinition table = TestRows.TABLE;
     private PipelineFactory pipelines = createFactory(CHUNK_BYTES, Long.MAX_VALUE);
     private CompletableFuture<Empty> sinkReadiness = CompletableFuture.completedFuture(Empty.INSTANCE);
 
@@ -55,12 +58,11 @@ class LoadPipelineTest {
             tally = new RowTally(maxFilterRatio);
             LoadPipeline pipeline =
                     pipelines.createPipeline(upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
-            result = pipeline.start(
-                    () -> pipeline.startParsing(TestRows.TABLE, Instant.EPOCH, tally, (written, isLast) -> {
-                        segments.addAll(written);
-                        lastFlags.add(isLast);
-                        return sinkReadiness;
-                    }));
+            result = pipeline.start(() -> pipeline.startParsing(table, Instant.EPOCH, tally, (written, isLast) -> {
+                segments.addAll(written);
+                lastFlags.add(isLast);
+                return sinkReadiness;
+            }));
             loads.add(this);
         }
 
@@ -93,8 +95,15 @@ class LoadPipelineTest {
         assertThat(load.lastFlags).hasSize(1);
     }
 
-    @Test
-    void stopsReadingWhileSinkIsBlockedAndLoadsInputLargerThanBudget() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 250})
+    void stopsReadingWhileSinkIsBlockedAndLoadsInputLargerThanBudget(int bucketCount) {
+        TableSchema schema = table.schema();
+        table = new TableDefinition(
+                table.name(),
+                new TableSchema(1, schema.columns(), List.of(0), List.of(0), bucketCount, schema.partitioning()),
+                3,
+                Map.of());
         sinkReadiness = new CompletableFuture<>();
         var load = new Load(TestRows.createCsv(200_000));
         simulation.runFor(Duration.ofSeconds(10));
