@@ -40,3 +40,17 @@ on the first touch of a cold batch, attributed to the next method; with a warm b
 Sizes: 16.5 bytes per row in 303-row segments, 19.1 merged with the version column, and 54 in the segments of a
 40-row batch. A 4 MB batch encoded at 142 ns per row in a run where a 1 MB batch took 87, so loads are cut into small
 chunks.
+
+## Encoding column by column
+
+In a profile of the whole cluster, the gather was 10% of the load threads. Each of 32 segments read from all 14
+columns, and a 4 MB chunk has 4.4 MB of them, four times the L2 cache. Now one column is encoded for all segments, and
+the segments are assembled by copying the encoded chunks.
+
+The host's speed changed by up to 50% between runs, so the table divides the encoding time by that of the first merge
+in the same run, which this change does not affect. Two alternating runs each:
+
+| Batch | Segment by segment | Column by column |
+|---|---|---|
+| 4 MB | 0.89, 0.96 | 0.76, 0.71 |
+| 1 MB | 0.83, 0.66 | 0.67, 0.61 |

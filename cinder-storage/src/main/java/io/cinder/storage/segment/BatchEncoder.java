@@ -30,8 +30,17 @@ public final class BatchEncoder {
 
         // The tablet leads the key, so one sort both groups and orders the rows.
         SortedBatch sorted = sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)));
+        List<List<RowGroup>> tablets = splitByTablet(sorted);
+        writer.encodeRowGroups(sorted, tablets.stream().flatMap(List::stream).toList());
+        return tablets.stream()
+                .map(rowGroups -> assembleSegment(schema, partitions, sorted, rowGroups))
+                .toList();
+    }
+
+    private List<List<RowGroup>> splitByTablet(SortedBatch sorted) {
+        int rowCount = sorted.batch().getRowCount();
         int[] rowOrder = sorted.rowOrder();
-        List<EncodedSegment> segments = new ArrayList<>();
+        List<List<RowGroup>> tablets = new ArrayList<>();
         int start = 0;
         while (start < rowCount) {
             long group = groups[rowOrder[start]];
@@ -39,14 +48,23 @@ public final class BatchEncoder {
             while (end < rowCount && groups[rowOrder[end]] == group) {
                 end++;
             }
-            writer.startSegment();
-            writer.writeRows(sorted, start, end);
-            writer.finishSegment(schema.columns(), schema.getNextColumnId(), List.of());
-            long partitionKey = partitions.getPartitionKey((int) (group / bucketCount));
-            segments.add(new EncodedSegment(
-                    partitionKey, (int) (group % bucketCount), end - start, ByteBuffer.wrap(output.copyContents())));
+            tablets.add(RowGroup.splitRows(sorted.batch(), start, end));
             start = end;
         }
-        return segments;
+        return tablets;
+    }
+
+    private EncodedSegment assembleSegment(
+            TableSchema schema, PartitionIndexer partitions, SortedBatch sorted, List<RowGroup> rowGroups) {
+        writer.startSegment();
+        rowGroups.forEach(writer::writeRowGroup);
+        writer.finishSegment(schema.columns(), schema.getNextColumnId(), List.of());
+        int from = rowGroups.getFirst().from();
+        long group = groups[sorted.rowOrder()[from]];
+        return new EncodedSegment(
+                partitions.getPartitionKey((int) (group / schema.bucketCount())),
+                (int) (group % schema.bucketCount()),
+                rowGroups.getLast().to() - from,
+                ByteBuffer.wrap(output.copyContents()));
     }
 }

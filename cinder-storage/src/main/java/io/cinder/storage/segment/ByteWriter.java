@@ -13,6 +13,10 @@ final class ByteWriter {
     private byte[] bytes = new byte[1024];
     private int position;
 
+    byte[] getBytes() {
+        return bytes;
+    }
+
     int getPosition() {
         return position;
     }

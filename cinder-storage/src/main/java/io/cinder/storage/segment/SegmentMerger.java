@@ -64,7 +64,7 @@ public final class SegmentMerger {
         }
         long rowCount = 0;
         do {
-            fillBuffer(unfinished, SegmentWriter.getMaxRowGroupRows(columns.size()));
+            fillBuffer(unfinished, RowGroup.getMaxRowCount(columns.size()));
             rowCount += writeFinalRows(schema, unfinished.peek());
             flushOutput(output);
         } while (!unfinished.isEmpty());
@@ -115,10 +115,10 @@ public final class SegmentMerger {
     private void fillBuffer(Queue<MergeInput> unfinished, int maxRowGroupRows) {
         ColumnBatch rows = buffer.getRows();
         int rowLimit = rows.getRowCount() + maxRowGroupRows - maxRowGroupRows / 8;
-        long stringBytesLimit = SegmentWriter.getStringBytes(rows) + SegmentWriter.MAX_ROW_GROUP_BYTES;
+        long stringBytesLimit = RowGroup.getStringBytes(rows) + RowGroup.MAX_BYTES;
         while (!unfinished.isEmpty()
                 && rows.getRowCount() < rowLimit
-                && SegmentWriter.getStringBytes(rows) < stringBytesLimit) {
+                && RowGroup.getStringBytes(rows) < stringBytesLimit) {
             bufferNextBlock(unfinished.remove(), unfinished);
         }
     }
@@ -128,7 +128,9 @@ public final class SegmentMerger {
         int rowCount = buffer.getRows().getRowCount();
         SortedBatch sorted = sorter.sortRows(schema, buffer.getRows(), List.of());
         int finalCount = lowestInput == null ? rowCount : countRowsThrough(schema, sorted, lowestInput.getLastKey());
-        writer.writeRows(sorted, 0, finalCount);
+        List<RowGroup> rowGroups = RowGroup.splitRows(sorted.batch(), 0, finalCount);
+        writer.encodeRowGroups(sorted, rowGroups);
+        rowGroups.forEach(writer::writeRowGroup);
         if (lowestInput != null) {
             buffer.retainRows(sorted.rowOrder(), finalCount, rowCount);
         }
