@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.RequestService;
+import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.publish.PollService;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
@@ -39,6 +40,7 @@ public final class Coordinator {
     private final CoordinatorConfig config;
     private final String name;
     private final CoordinatorMetrics metrics;
+    private final IsolationMonitor isolationMonitor;
     private final PollService polls;
     private ClusterState state;
     private @Nullable ReplicatedLog log;
@@ -57,6 +59,7 @@ public final class Coordinator {
         this.config = config;
         this.name = name;
         this.metrics = new CoordinatorMetrics(registry);
+        this.isolationMonitor = new IsolationMonitor(environment.scheduler(), config.taskInterval());
         this.state = loadState();
         this.polls = new PollService(environment.scheduler(), () -> state.feed());
     }
@@ -147,8 +150,8 @@ public final class Coordinator {
                 leaderTerm = null;
             }
             if (leader) {
-                leaderTerm =
-                        new LeaderTerm(environment, rpc, config, requireNonNull(log, "start was not called"), state);
+                leaderTerm = new LeaderTerm(
+                        environment, rpc, config, requireNonNull(log, "start was not called"), state, isolationMonitor);
                 leaderTerm.startTasks();
             }
         }

@@ -41,27 +41,35 @@ final class LeaderTerm {
     private final Environment environment;
     private final Rpc rpc;
     private final CoordinatorConfig config;
+    private final ReplicatedLog log;
     private final ClusterState state;
+    private final IsolationMonitor isolationMonitor;
     private final CommandBatcher batcher;
     private final HeartbeatTracker heartbeats;
-    private final IsolationMonitor isolationMonitor;
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
     private final TaskAssigner routineTasks;
     private boolean ended;
 
-    LeaderTerm(Environment environment, Rpc rpc, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
+    LeaderTerm(
+            Environment environment,
+            Rpc rpc,
+            CoordinatorConfig config,
+            ReplicatedLog log,
+            ClusterState state,
+            IsolationMonitor isolationMonitor) {
         this.environment = environment;
         this.rpc = rpc;
         this.config = config;
+        this.log = log;
         this.state = state;
+        this.isolationMonitor = isolationMonitor;
         this.batcher = new CommandBatcher(
                 environment,
                 log,
                 state.processor(),
                 () -> state.transactions().getTransactions().size());
         this.heartbeats = new HeartbeatTracker(state.nodes());
-        this.isolationMonitor = new IsolationMonitor(heartbeats, log, config.taskInterval());
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
@@ -74,7 +82,7 @@ final class LeaderTerm {
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
-                isolationMonitor,
+                isolationMonitor.startTerm(log),
                 state.reaper(),
                 transactionReporter,
                 preparedParts,
@@ -115,6 +123,7 @@ final class LeaderTerm {
 
     Heartbeat.Response recordHeartbeat(Heartbeat heartbeat) {
         boolean needsAllGaps = heartbeats.recordHeartbeat(heartbeat, batcher.getLogTimeMillis());
+        isolationMonitor.recordHeartbeat();
         return new Heartbeat.Response(
                 needsAllGaps,
                 Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()));

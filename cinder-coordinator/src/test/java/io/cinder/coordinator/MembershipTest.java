@@ -72,7 +72,7 @@ class MembershipTest {
     }
 
     @Test
-    void transfersLeadershipOnceWhenAllHeartbeatsStop() {
+    void transfersLeadershipOnlyIfHeartbeatsOfAllNodesStoppedRecently() {
         node.silent = true;
         cluster.advanceSeconds(10);
         assertThat(cluster.group.requestedTransferCount).isZero();
@@ -81,9 +81,15 @@ class MembershipTest {
         cluster.advanceSeconds(3);
         assertThat(cluster.group.requestedTransferCount).isOne();
 
+        cluster.group.electLeader(0);
+        cluster.advanceSeconds(3);
+        assertThat(cluster.group.requestedTransferCount).isEqualTo(2);
+
         cluster.group.electLeader(1);
         cluster.advanceSeconds(30);
-        assertThat(cluster.group.requestedTransferCount).isOne();
+        cluster.group.electLeader(0);
+        cluster.advanceSeconds(3);
+        assertThat(cluster.group.requestedTransferCount).isEqualTo(2);
         assertThat(readStates()).containsOnly(NodeState.DEAD);
     }
 

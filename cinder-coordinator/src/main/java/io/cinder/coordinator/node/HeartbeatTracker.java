@@ -14,7 +14,6 @@ import java.util.Optional;
 public final class HeartbeatTracker {
     private final NodeRegistry nodes;
     private final Map<NodeId, NodeReport> reports = new HashMap<>();
-    private long heartbeatCount;
 
     public HeartbeatTracker(NodeRegistry nodes) {
         this.nodes = nodes;
@@ -34,12 +33,7 @@ public final class HeartbeatTracker {
         NodeReport report = findReport(incarnation.nodeId()).orElseGet(() -> new NodeReport(heartbeat, logTimeMillis));
         report.applyHeartbeat(heartbeat, logTimeMillis);
         reports.put(incarnation.nodeId(), report);
-        heartbeatCount++;
         return !report.hasCompleteGaps();
-    }
-
-    long getHeartbeatCount() {
-        return heartbeatCount;
     }
 
     /// Returns the report of the node's current incarnation. An earlier one may describe another disk.

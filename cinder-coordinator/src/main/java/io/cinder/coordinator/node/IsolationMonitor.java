@@ -2,7 +2,7 @@ package io.cinder.coordinator.node;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.machine.LeaderTask;
-import io.cinder.protocol.coordinator.Command;
+import io.cinder.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -11,37 +11,44 @@ import org.slf4j.LoggerFactory;
 /// Transfers the leadership when the heartbeats of all nodes stop. Confined to the event loop.
 ///
 /// Raft replaces only a leader that its peers cannot reach; one that only the nodes cannot reach would stall every load
-/// and query. A term without any heartbeat does not transfer, so the leadership moves only once if all nodes are down.
-public final class IsolationMonitor implements LeaderTask {
+/// and query. The monitor outlives a term, because that coordinator can win the next election too.
+public final class IsolationMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(IsolationMonitor.class);
     /// Four heartbeats of every node. A needless transfer costs about 100 ms.
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
+    /// Allows for several failed transfers, and stops the leadership from moving forever if all nodes are down.
+    private static final Duration MAX_HEARTBEAT_AGE = Duration.ofSeconds(20);
 
-    private final HeartbeatTracker heartbeats;
-    private final ReplicatedLog log;
+    private final Scheduler scheduler;
     /// Silence is counted in passes, so that a pause of this process does not count.
     private final long maxSilentPassCount;
 
-    private long heartbeatCount;
+    private long transferDeadlineNanos;
     private long silentPassCount;
 
-    public IsolationMonitor(HeartbeatTracker heartbeats, ReplicatedLog log, Duration taskInterval) {
-        this.heartbeats = heartbeats;
-        this.log = log;
+    public IsolationMonitor(Scheduler scheduler, Duration taskInterval) {
+        this.scheduler = scheduler;
         this.maxSilentPassCount = Math.ceilDiv(SILENCE_TIMEOUT.toNanos(), taskInterval.toNanos());
+        this.transferDeadlineNanos = scheduler.getNanoTime();
     }
 
-    @Override
-    public List<Command<?>> planCommands(long logTimeMillis) {
-        if (heartbeats.getHeartbeatCount() > heartbeatCount) {
-            heartbeatCount = heartbeats.getHeartbeatCount();
-            silentPassCount = 0;
-        } else if (heartbeatCount > 0 && ++silentPassCount == maxSilentPassCount) {
-            LOG.warn(
-                    "Transferring the leadership: no node sent a heartbeat for timeoutMillis={}",
-                    SILENCE_TIMEOUT.toMillis());
-            var _ = log.transferLeadership();
-        }
-        return List.of();
+    public void recordHeartbeat() {
+        transferDeadlineNanos = scheduler.getNanoTime() + MAX_HEARTBEAT_AGE.toNanos();
+        silentPassCount = 0;
+    }
+
+    /// Returns the task of a term that starts now.
+    public LeaderTask startTerm(ReplicatedLog log) {
+        silentPassCount = 0;
+        return _ -> {
+            if (++silentPassCount >= maxSilentPassCount && scheduler.getNanoTime() - transferDeadlineNanos < 0) {
+                LOG.warn(
+                        "Transferring the leadership: no node sent a heartbeat for timeoutMillis={}",
+                        SILENCE_TIMEOUT.toMillis());
+                silentPassCount = 0;
+                var _ = log.transferLeadership();
+            }
+            return List.of();
+        };
     }
 }
