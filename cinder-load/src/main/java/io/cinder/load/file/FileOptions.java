@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// The input options that depend on a file's path.
 public final class FileOptions {
@@ -26,6 +27,9 @@ public final class FileOptions {
 
     private static final Map<String, String> COMPRESSIONS_BY_EXTENSION =
             Map.of("gz", "gz", "bz2", "bz2", "zst", "zstd", "lz4", "lz4");
+
+    /// How Hive and Spark write NULL in a directory name.
+    private static final String NULL_PATH_VALUE = "__HIVE_DEFAULT_PARTITION__";
 
     private FileOptions() {}
 
@@ -54,8 +58,8 @@ public final class FileOptions {
                 InputOptions.parse(options, InputDialect.NATIVE), table, parsePathColumns(options, uri), currentTime);
     }
 
-    private static Map<String, String> parsePathColumns(Map<String, String> options, String uri) {
-        Map<String, String> values = new LinkedHashMap<>();
+    private static Map<String, @Nullable String> parsePathColumns(Map<String, String> options, String uri) {
+        Map<String, @Nullable String> values = new LinkedHashMap<>();
         for (String name : Splitter.on(',').omitEmptyStrings().split(options.getOrDefault(COLUMNS_FROM_PATH, ""))) {
             Matcher directory = Pattern.compile(
                             ".*/" + Pattern.quote(name) + "=((?:[^/%]|%\\p{XDigit}{2})*+)/", Pattern.CASE_INSENSITIVE)
@@ -66,7 +70,8 @@ public final class FileOptions {
                         "COLUMNS FROM PATH names '%s', but '%s' has no directory %s=value".formatted(name, uri, name));
             }
             // Hive and Spark percent-encode values, and leave a plus sign as it is.
-            values.put(name, URLDecoder.decode(directory.group(1).replace("+", "%2B"), UTF_8));
+            String value = URLDecoder.decode(directory.group(1).replace("+", "%2B"), UTF_8);
+            values.put(name, value.equals(NULL_PATH_VALUE) ? null : value);
         }
         return values;
     }

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Turns the records of one input into segments of a table. Immutable, and shared by the tasks of a load.
 public final class RowEncoder {
@@ -26,9 +27,13 @@ public final class RowEncoder {
     ///
     /// @param pathColumns values by name that a file's path supplies for all its rows
     public RowEncoder(
-            InputOptions options, TableDefinition table, Map<String, String> pathColumns, Instant currentTime) {
+            InputOptions options,
+            TableDefinition table,
+            Map<String, @Nullable String> pathColumns,
+            Instant currentTime) {
         List<Column> extraColumns = new ArrayList<>();
-        pathColumns.forEach((name, value) -> extraColumns.add(new Column(0, name, DataType.STRING, false, value)));
+        pathColumns.forEach(
+                (name, value) -> extraColumns.add(new Column(0, name, DataType.STRING, value == null, value)));
         mapping = RowMapping.create(options, table, extraColumns, currentTime);
     }
 

@@ -84,6 +84,16 @@ class SplitReaderTest {
         assertThat(result.split().counters().loadedRowCount()).isEqualTo(4);
     }
 
+    @Test
+    void readsHiveDefaultPartitionAsNull() throws IOException {
+        directory = Files.createDirectory(directory.resolve("note=__HIVE_DEFAULT_PARTITION__"));
+        var split = new FileSplit(List.of(writeFile("1,2027-01-01\n")), 0, FileSplit.END_OF_FILE);
+
+        Result result = readSplit(split, Map.of("columns_from_path", "note", "where", "note IS NULL"), null);
+
+        assertThat(result.split().counters().loadedRowCount()).isOne();
+    }
+
     private InputFile writeFile(String contents) throws IOException {
         Path path = Files.writeString(directory.resolve("input.txt"), contents);
         return new InputFile(
