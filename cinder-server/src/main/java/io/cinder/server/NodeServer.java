@@ -6,6 +6,7 @@ import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.file.FileTaskRunner;
 import io.cinder.load.kafka.KafkaEventLog;
+import io.cinder.load.pipeline.RowPathWarmUp;
 import io.cinder.load.push.PushService;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.RoutineLoadConfig;
@@ -93,6 +94,9 @@ public final class NodeServer {
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
     public static void run(NodeOptions options) throws IOException {
+        if (options.warmUp) {
+            RowPathWarmUp.compileKernels();
+        }
         ServerProcess.run(options, process -> new NodeServer(process, options).startServices());
     }
 

@@ -59,7 +59,12 @@ final class PrepareRound {
 
     /// The acknowledgements in the result index the constructor's `writes`.
     CompletableFuture<List<Acknowledgement>> start() {
-        context.debtThrottle().runWhenAdmitted(tableId, maxSegmentsPerTablet, this::sendFirstRequests);
+        context.prepareWindow()
+                .runWhenAdmitted(
+                        tableId,
+                        result,
+                        () -> context.debtThrottle()
+                                .runWhenAdmitted(tableId, maxSegmentsPerTablet, this::sendFirstRequests));
         return result;
     }
 

@@ -25,6 +25,7 @@ record TransactionContext(
         TransactionConfig config,
         SurplusBudget surplusBudget,
         BacklogDetector backlogDetector,
+        PrepareWindow prepareWindow,
         DebtThrottle debtThrottle,
         RunningTransactions running,
         Counter droppedPrepares) {

@@ -45,6 +45,7 @@ public final class TransactionFactory {
                 config,
                 new SurplusBudget(config.maxSurplusBytes()),
                 new BacklogDetector(node.environment().scheduler(), config.resendInterval()),
+                new PrepareWindow(node.environment().scheduler()),
                 debtThrottle,
                 new RunningTransactions(),
                 droppedPrepares);

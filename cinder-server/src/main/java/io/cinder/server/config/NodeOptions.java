@@ -43,7 +43,7 @@ public final class NodeOptions extends ServerOptions {
             names = "--warm-up",
             arity = "1",
             paramLabel = "BOOLEAN",
-            description = "Load the SQL planner at start instead of at the first query. Default: ${DEFAULT-VALUE}.")
+            description = "Compile the row path and load the SQL planner at start. Default: ${DEFAULT-VALUE}.")
     public boolean warmUp = true;
 
     @Override

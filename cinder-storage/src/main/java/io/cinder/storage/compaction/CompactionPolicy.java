@@ -19,6 +19,10 @@ final class CompactionPolicy {
         this.config = config;
     }
 
+    long getFinalSegmentBytes() {
+        return config.maxMergeBytes() / 4;
+    }
+
     /// Returns the number of segments that have not reached their final size.
     int countMergeableSegments(List<Rowset> rowsets) {
         int segmentCount = 0;
@@ -89,7 +93,7 @@ final class CompactionPolicy {
     }
 
     private boolean isMergeable(Rowset rowset) {
-        return rowset.getSizeBytes() < config.maxMergeBytes() / 4 * rowset.getSegmentCount();
+        return rowset.getSizeBytes() < getFinalSegmentBytes() * rowset.getSegmentCount();
     }
 
     private static long getMeanSegmentBytes(Rowset rowset) {

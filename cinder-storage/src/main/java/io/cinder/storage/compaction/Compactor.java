@@ -90,6 +90,7 @@ public final class Compactor {
     /// segments of the final size.
     public int getCompactionDebt(Replica replica) {
         return replica.getSegmentCount() <= config.activeSegmentCount()
+                        || replica.getSizeBytes() < policy.getFinalSegmentBytes()
                 ? replica.getSegmentCount()
                 : policy.countMergeableSegments(replica.getRowsets());
     }
@@ -118,7 +119,7 @@ public final class Compactor {
             candidate.publishedVersion = replica.getPublishedVersion();
             candidate.lastLoadNanos = nowNanos;
         }
-        if (replica.getSegmentCount() > config.activeSegmentCount() && queue.add(candidate) && !dispatchScheduled) {
+        if (replica.getSegmentCount() > getActiveSegmentCount(replica) && queue.add(candidate) && !dispatchScheduled) {
             // The rest of a batch of publish events is applied first, which widens the merge.
             dispatchScheduled = true;
             storage.getScheduler().execute(() -> {
@@ -151,16 +152,19 @@ public final class Compactor {
         }
         boolean preferred = candidate.replica.isPreferredForMerges();
         long idleDelayNanos = config.idleDelay().toNanos() * (preferred ? 1 : 2);
-        int activeSegmentCount = (int) (config.activeSegmentCount() * getSegmentCountRatio(candidate.replica));
+
         boolean idle = candidate.runningCount == 0 && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
         return policy.selectInputs(
-                candidate.replica.getRowsets(), mergingRowsets, idle ? config.idleSegmentCount() : activeSegmentCount);
+                candidate.replica.getRowsets(),
+                mergingRowsets,
+                idle ? config.idleSegmentCount() : getActiveSegmentCount(candidate.replica));
     }
 
-    private static double getSegmentCountRatio(Replica replica) {
-        return replica.isPreferredForMerges()
+    private int getActiveSegmentCount(Replica replica) {
+        double ratio = replica.isPreferredForMerges()
                 ? 1 + 0.125 * Math.floorMod(replica.getTabletId().value(), STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT
                 : FALLBACK_SEGMENT_COUNT_RATIO;
+        return (int) (config.activeSegmentCount() * ratio);
     }
 
     private void startMerge(Merge merge) {

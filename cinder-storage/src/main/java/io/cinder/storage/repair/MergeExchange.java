@@ -96,7 +96,7 @@ public final class MergeExchange {
         int replacedSegmentCount = 0;
         long replacedBytes = 0;
         for (Rowset rowset : replica.getRowsets()) {
-            if (rowset.getVersions().subtract(versions).isEmpty()) {
+            if (versions.containsAll(rowset.getVersions())) {
                 replacedSegmentCount += rowset.getSegmentCount();
                 replacedBytes += rowset.getSizeBytes();
             }

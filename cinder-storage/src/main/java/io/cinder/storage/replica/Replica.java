@@ -36,6 +36,7 @@ public final class Replica {
     private List<NodeId> peerNodeIds = List.of();
     private long publishedVersion;
     private int segmentCount;
+    private long sizeBytes;
     private boolean preferredForMerges;
     private boolean removed;
 
@@ -77,6 +78,10 @@ public final class Replica {
 
     public int getSegmentCount() {
         return segmentCount;
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
     }
 
     /// Returns the other nodes that hold the tablet.
@@ -159,7 +164,7 @@ public final class Replica {
             return;
         }
         for (Rowset existing : getRowsets()) {
-            if (existing.getVersions().subtract(versions).isEmpty()) {
+            if (versions.containsAll(existing.getVersions())) {
                 removeRowset(existing);
             }
         }
@@ -184,6 +189,7 @@ public final class Replica {
         rowset.getSegments().forEach(StoredSegment::markDead);
         heldVersions = heldVersions.subtract(rowset.getVersions());
         segmentCount -= rowset.getSegmentCount();
+        sizeBytes -= rowset.getSizeBytes();
         cachedRowsetList = null;
     }
 
@@ -210,6 +216,7 @@ public final class Replica {
         rowset.getSegments().forEach(StoredSegment::markLive);
         heldVersions = heldVersions.union(rowset.getVersions());
         segmentCount += rowset.getSegmentCount();
+        sizeBytes += rowset.getSizeBytes();
         cachedRowsetList = null;
         advancePublishedVersion(rowset.getVersions().getMaxVersion());
         if (!awaitedParts.isEmpty()) {
@@ -222,7 +229,7 @@ public final class Replica {
 
     private void releaseMaskedRowsets(VersionSet replacedVersions) {
         for (Rowset masked : List.copyOf(maskedRowsets)) {
-            if (masked.getVersions().subtract(replacedVersions).isEmpty()) {
+            if (replacedVersions.containsAll(masked.getVersions())) {
                 maskedRowsets.remove(masked);
                 masked.getSegments().forEach(StoredSegment::markDead);
             }

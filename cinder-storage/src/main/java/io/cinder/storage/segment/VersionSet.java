@@ -58,6 +58,15 @@ public final class VersionSet {
         return nextBoundIndex % 2 == 1 && last < bounds[nextBoundIndex];
     }
 
+    public boolean containsAll(VersionSet other) {
+        for (int index = 0; index < other.bounds.length; index += 2) {
+            if (!containsRange(other.bounds[index], other.bounds[index + 1] - 1)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /// Returns the largest V for which the set holds 1 through V, or 0.
     public long getContiguousVersion() {
         return contains(1) ? bounds[1] - 1 : 0;

@@ -1,0 +1,128 @@
+package io.cinder.load.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.sun.management.ThreadMXBean;
+import io.cinder.core.batch.VectorSupport;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.storage.segment.SegmentMerger;
+import io.cinder.storage.segment.SegmentSource;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Parses, encodes and merges synthetic rows until the JIT has compiled the vector kernels. One thread uses it once.
+///
+/// Until then, each vector operation allocates objects. Under load, the kernels would wait behind thousands of other
+/// methods in the compiler's queue, while their own cost takes the compiler's CPU time.
+public final class RowPathWarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(RowPathWarmUp.class);
+
+    /// An idle machine needs a fraction of this. On a saturated one, a slow node is better than an absent one.
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /// Enough for the scalar loops of the sorter, the encoder and the merger to be compiled too.
+    private static final int MIN_BATCH_COUNT = 400;
+
+    private static final int ROW_COUNT = 2_000;
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final TableSchema SCHEMA = new TableSchema(
+            0,
+            List.of(
+                    new Column(0, "id", DataType.BIGINT, false),
+                    new Column(1, "number", DataType.INT, false),
+                    new Column(2, "code", DataType.STRING, false),
+                    new Column(3, "time", DataType.ofDateTime(3), false),
+                    new Column(4, "day", DataType.DATE, false),
+                    new Column(5, "amount", DataType.ofDecimal(12, 2), false),
+                    new Column(6, "reference", DataType.BIGINT, true),
+                    new Column(7, "kind", DataType.STRING, true)),
+            List.of(1, 2, 3),
+            List.of(0),
+            8,
+            null);
+
+    private final InputOptions options = InputOptions.parse(Map.of(), InputDialect.NATIVE);
+    private final RowEncoder encoder =
+            new RowEncoder(options, new TableDefinition("warm_up", SCHEMA, 1, Map.of()), Map.of(), Instant.EPOCH);
+    private final TaskWorkspace workspace = new TaskWorkspace(CHUNK_BYTES);
+    private final SegmentMerger merger = new SegmentMerger();
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final byte[] input = generateRows();
+
+    private RowPathWarmUp() {}
+
+    /// Blocks until the kernels are compiled, or until the timeout.
+    public static void compileKernels() throws IOException {
+        if (!VectorSupport.IS_ENABLED) {
+            return;
+        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        var warmUp = new RowPathWarmUp();
+        boolean compiled = false;
+        for (int batchCount = 0;
+                (!compiled || batchCount < MIN_BATCH_COUNT)
+                        && stopwatch.elapsed().compareTo(TIMEOUT) < 0;
+                batchCount++) {
+            // Compiled kernels allocate little besides the segments, which are smaller than the input.
+            compiled = warmUp.processBatch() < warmUp.input.length;
+        }
+        LOG.info("Warmed up the row path in {}: compiled={}", stopwatch, compiled);
+    }
+
+    /// Returns the bytes that parsing and encoding allocated.
+    private long processBatch() throws IOException {
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+        List<SegmentSource> segments = encodeInput();
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
+        merger.mergeLoadSegments(SCHEMA, segments, _ -> {});
+        return allocatedBytes;
+    }
+
+    private List<SegmentSource> encodeInput() {
+        try (var reader = new ChunkReader(options)) {
+            ChunkReader.Step step = reader.readChunk(
+                    List.of(ByteBuffer.wrap(input)),
+                    /* isLastInput= */ true,
+                    encoder.getPlan().createSplitter(),
+                    workspace);
+            return encoder.encodeChunk(requireNonNull(step.chunk()), workspace).segments().stream()
+                    .map(segment -> SegmentSource.of(segment.bytes()))
+                    .toList();
+        }
+    }
+
+    private static byte[] generateRows() {
+        var random = new SplittableRandom(0);
+        var text = new StringBuilder();
+        for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
+            String day = "2025-01-" + random.nextInt(10, 12);
+            text.append(String.join(
+                            ",",
+                            Long.toString(random.nextLong(1L << 40)),
+                            Integer.toString(random.nextInt(-10, 1_000)),
+                            "code-" + random.nextInt(10_000, 15_000),
+                            day + " 12:30:" + random.nextInt(10, 60) + "." + random.nextInt(100, 1_000),
+                            day,
+                            random.nextInt(1_000) + "." + random.nextInt(10, 100),
+                            random.nextBoolean() ? "\\N" : Integer.toString(random.nextInt(1 << 24)),
+                            random.nextBoolean() ? "\\N" : "k".repeat(random.nextInt(1, 20))))
+                    .append('\n');
+        }
+        return text.toString().getBytes(UTF_8);
+    }
+}
