@@ -4,6 +4,7 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ record RaftEnvelope(
         int term,
         Payload payload)
         implements Message {
+    @Override
+    public TrafficClass getTrafficClass() {
+        return TrafficClass.CONSENSUS;
+    }
+
     sealed interface Payload {}
 
     /// Numbers that a follower echoes, so that the leader can match a response to a read round and to a request.

@@ -45,6 +45,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final NettyScheduler scheduler;
     private final TransportConfig config;
     private final ChannelGroup channels;
+    private final ReceiveQueue controlQueue;
     private final SecureRandom random = new SecureRandom();
     private final Map<Route, Connection> connections = new HashMap<>();
     private final Connection.Observer observer = new ConnectionObserver();
@@ -54,6 +55,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     public NettyTransport(NettyScheduler scheduler, TransportConfig config) {
         this.scheduler = scheduler;
         this.config = config;
+        controlQueue = new ReceiveQueue(scheduler);
         channels = new DefaultChannelGroup(scheduler.getEventLoop(), true);
     }
 
@@ -156,11 +158,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     /// The report is queued, so that the listener is never called from within its own `sendFrame`.
     private void reportUnreachable(Route route) {
-        scheduler.execute(() -> {
+        scheduler.execute(
+                () -> notifyListener(route, 0, target -> target.onUnreachable(route.peer(), route.trafficClass())));
+    }
+
+    /// Keeps the order of a route's events. Only control traffic comes from all nodes at once, so only it is queued.
+    private void notifyListener(Route route, int sizeBytes, Consumer<Listener> notification) {
+        Runnable handler = () -> {
             if (listener != null) {
-                listener.onUnreachable(route.peer(), route.trafficClass());
+                notification.accept(listener);
             }
-        });
+        };
+        if (route.trafficClass() == TrafficClass.CONTROL) {
+            controlQueue.addDelivery(sizeBytes, handler);
+        } else {
+            scheduler.runTask(handler);
+        }
     }
 
     private final class ConnectionObserver implements Connection.Observer {
@@ -171,11 +184,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
         @Override
         public void onFrame(Route route, byte[] frame) {
-            scheduler.runTask(() -> {
-                if (listener != null) {
-                    listener.onFrame(route.peer(), route.trafficClass(), ByteBuffer.wrap(frame));
-                }
-            });
+            notifyListener(
+                    route,
+                    frame.length,
+                    target -> target.onFrame(route.peer(), route.trafficClass(), ByteBuffer.wrap(frame)));
         }
 
         @Override

@@ -2,7 +2,9 @@ package io.cinder.protocol.transport;
 
 /// Selects the connection for a frame, so that one class never queues behind another.
 public enum TrafficClass {
-    /// Small messages: consensus, transactions, publishes and heartbeats.
+    /// Raft messages, whose delay would cause an election.
+    CONSENSUS,
+    /// Small messages: transactions, publishes and heartbeats.
     CONTROL,
     /// Segments of pushes, and scans.
     DATA,
