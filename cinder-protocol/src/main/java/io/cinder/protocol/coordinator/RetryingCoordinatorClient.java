@@ -42,6 +42,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     private @Nullable Address leaderAddress;
     private boolean checkScheduled;
     private long nextProbeNanos;
+    private long nextLeaderProbeNanos;
     private long lastProbeRound;
     private long lastAnsweredProbeRound;
 
@@ -51,6 +52,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.rpc = rpc;
         this.directory = new CoordinatorDirectory(scheduler, rpc, coordinatorAddresses);
         this.nextProbeNanos = scheduler.getNanoTime();
+        this.nextLeaderProbeNanos = nextProbeNanos;
     }
 
     @Override
@@ -96,7 +98,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos() / 2;
         long round = ++lastProbeRound;
         directory.refreshAddresses(CoordinatorDirectory.URGENT_REFRESH_INTERVAL);
-        for (Address address : directory.getAddresses()) {
+        for (Address address : chooseProbeAddresses(nowNanos)) {
             // A failed probe only means that this member does not lead.
             Futures.addCallback(
                     rpc.call(address, new ProbeLeader(), PROBE_TIMEOUT),
@@ -104,6 +106,20 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                     _ -> onLeaderConfirmed(address, round),
                     _ -> {});
         }
+    }
+
+    /// A slow leader would become slower if all nodes probed it in every round. Its answer matters only for a resend.
+    private List<Address> chooseProbeAddresses(long nowNanos) {
+        Address leader = leaderAddress;
+        if (leader != null
+                && nowNanos - nextLeaderProbeNanos >= 0
+                && pendingCalls.stream().anyMatch(call -> call.needsAttemptAt(leader))) {
+            nextLeaderProbeNanos = nowNanos + INITIAL_RESEND_DELAY.toNanos();
+            return directory.getAddresses();
+        }
+        return directory.getAddresses().stream()
+                .filter(address -> !address.equals(leader))
+                .toList();
     }
 
     private void onLeaderConfirmed(Address address, long round) {
