@@ -2,21 +2,21 @@ package io.cinder.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ComparisonChain;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeSpace;
 import io.cinder.core.id.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 
 /// Chooses nodes for the replicas of one partition. It is deterministic, because commands use it.
@@ -42,17 +42,29 @@ public final class ReplicaPlacer {
     }
 
     private record Candidate(
-            NodeId nodeId, String rack, Health health, int weight, int partitionReplicaCount, int totalReplicaCount) {
+            NodeId nodeId, String rack, Health health, int weight, int partitionReplicaCount, int totalReplicaCount)
+            implements Comparable<Candidate> {
+        @Override
+        public int compareTo(Candidate other) {
+            return ComparisonChain.start()
+                    .compare(health, other.health)
+                    .compare(partitionReplicaCount * other.weight, other.partitionReplicaCount * weight)
+                    .compare((totalReplicaCount + 1) * other.weight, (other.totalReplicaCount + 1) * weight)
+                    .compare(
+                            nodeId.value() * FIBONACCI_HASH_MULTIPLIER,
+                            other.nodeId.value() * FIBONACCI_HASH_MULTIPLIER)
+                    .result();
+        }
+
         Candidate addReplicas(int count) {
             return new Candidate(
                     nodeId, rack, health, weight, partitionReplicaCount + count, totalReplicaCount + count);
         }
     }
 
-    private final NavigableSet<Candidate> candidates = new TreeSet<>(Comparator.comparing(Candidate::health)
-            .thenComparingDouble(candidate -> (double) candidate.partitionReplicaCount() / candidate.weight())
-            .thenComparingDouble(candidate -> (candidate.totalReplicaCount() + 1.0) / candidate.weight())
-            .thenComparingInt(candidate -> candidate.nodeId().value() * FIBONACCI_HASH_MULTIPLIER));
+    /// A heap, because a partition uses few of the nodes, and the others need no order.
+    private final Queue<Candidate> candidates = new PriorityQueue<>();
+
     private final Map<NodeId, String> racks = new HashMap<>();
     private final Set<String> usableRacks = new HashSet<>();
 
@@ -131,17 +143,19 @@ public final class ReplicaPlacer {
                         .orElse(0);
         Candidate best = null;
         int bestRackReplicaCount = Integer.MAX_VALUE;
-        for (Candidate candidate : candidates) {
-            if (best != null
-                    && (bestRackReplicaCount <= idealRackReplicaCount || candidate.health() != best.health())) {
-                break;
-            }
+        var visited = new ArrayList<Candidate>();
+        while (!candidates.isEmpty()
+                && bestRackReplicaCount > idealRackReplicaCount
+                && (best == null || candidates.element().health() == best.health())) {
+            Candidate candidate = candidates.remove();
+            visited.add(candidate);
             int rackReplicaCount = Collections.frequency(chosenRacks, candidate.rack());
             if (rackReplicaCount < bestRackReplicaCount && !chosenNodeIds.contains(candidate.nodeId())) {
                 best = candidate;
                 bestRackReplicaCount = rackReplicaCount;
             }
         }
+        candidates.addAll(visited);
         return Optional.ofNullable(best);
     }
 
