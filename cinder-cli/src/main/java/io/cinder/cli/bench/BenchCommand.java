@@ -77,9 +77,7 @@ public final class BenchCommand extends BaseCommand {
             warmUp(context);
             getErrorOutput().printf("Running scenario %s in database %s...%n", options.scenario, database.getName());
             options.scenario.run(context);
-            // Connections from before a restart would fail.
-            context.getNodeIndexes()
-                    .forEach(nodeIndex -> database.getNode(nodeIndex).close());
+            context.closeNodeConnections();
             table.checkAllReplicas();
             if (!keepData && database.getWrongAnswerCount() == 0) {
                 database.drop();

@@ -45,6 +45,11 @@ record BenchContext(
         return IntStream.range(0, database.getNodeCount()).boxed().toList();
     }
 
+    /// Connections from before a node's restart would fail.
+    void closeNodeConnections() {
+        getNodeIndexes().forEach(nodeIndex -> database.getNode(nodeIndex).close());
+    }
+
     Traffic createTraffic(SalesTable target, List<Integer> nodeIndexes) {
         return new Traffic(target, new Traffic.Config(nodeIndexes, options.duplicateRatio, options.requestTimeout));
     }

@@ -3,24 +3,35 @@ package io.cinder.cli.bench;
 import io.cinder.cli.history.HistoryChecker;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryFile;
+import io.cinder.cli.support.TaskGroup;
+import io.cinder.cli.support.Waits;
 import io.cinder.cli.verify.FaultKind;
 import io.cinder.cli.verify.Verifier;
+import io.cinder.cli.workload.BodyFormat;
 import io.cinder.cli.workload.ColdTable;
 import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.SalesFiles;
+import io.cinder.cli.workload.SalesTable;
 import io.cinder.cli.workload.Traffic;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
-/// Sales pushes and dashboard queries on a cluster with many replicas, while the [Verifier] runs its own clients and
-/// injects its faults.
+/// Sales pushes, dashboard queries and a wide file load on a cluster with many replicas, while the [Verifier] runs its
+/// own clients and injects its faults.
 record DayScenario(BenchContext context) {
     private static final int MAX_PUSH_P99_MILLIS = 1_000;
     private static final int MAX_FAULT_PUSH_P99_MILLIS = 3_000;
 
     /// A fault's window includes the restart and the repairs that follow it.
     private static final Duration RECOVERY_WINDOW = Duration.ofSeconds(10);
+
+    /// About twelve replicas on each of 240 nodes, so that every node fault affects the file load.
+    private static final SalesTable.Shape FILE_TABLE_SHAPE = new SalesTable.Shape(1_000, BodyFormat.CSV, 1_000_000);
+
+    /// About 5,000 rows per tablet, so none stays empty.
+    private static final long FILE_LOAD_BYTES = 500_000_000;
 
     void run() {
         new ColdTable(context.database(), context.options().coldReplicaCount).createAndFill();
@@ -30,14 +41,36 @@ record DayScenario(BenchContext context) {
                 context.options().kafkaBrokers,
                 context.progressOutput());
         Path historyPath = context.requireLocalCluster().getDirectory().resolve("history.jsonl");
+        SalesTable fileTable = context.database().createTable("nightly", FILE_TABLE_SHAPE, context.options().seed);
+        var files = new SalesFiles(
+                context.requireLocalCluster()
+                        .getImportDirectory()
+                        .resolve(context.database().getName()),
+                FILE_LOAD_BYTES,
+                context.options().seed + 1);
         Traffic traffic = context.startTraffic();
         long originNanos;
-        try (traffic) {
+        try (files;
+                traffic;
+                var fileLoad = new TaskGroup()) {
+            fileLoad.startTask(() -> loadFiles(files, fileTable));
             originNanos = verifier.recordHistory(
                     historyPath, FaultKind.LEAVING_MAJORITY, context.options().getDuration());
         }
+        context.closeNodeConnections();
+        fileTable.checkAllReplicas();
         List<HistoryEvent> events = HistoryFile.readEvents(historyPath);
         HistoryChecker.checkHistory(events).getExamples().forEach(context.database()::recordWrongAnswer);
+        reportFigures(traffic, events, originNanos);
+    }
+
+    private void loadFiles(SalesFiles files, SalesTable table) {
+        long startNanos = System.nanoTime();
+        context.report().addFigure("fileLoadMb", files.loadInto(context.database(), table, files.getFileCount()));
+        context.report().addFigure("fileLoadSeconds", Waits.getSecondsSince(startNanos));
+    }
+
+    private void reportFigures(Traffic traffic, List<HistoryEvent> events, long originNanos) {
         RequestSamples pushes = traffic.getPushes();
         double[] windowP99Millis = events.stream()
                 .filter(HistoryEvent.Fault.class::isInstance)
