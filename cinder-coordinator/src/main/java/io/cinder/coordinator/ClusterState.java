@@ -64,7 +64,7 @@ record ClusterState(
         var catalog = new CatalogState(store);
         var versions = new TabletVersions(store, catalog);
         var tablets = new TabletDirectory(store, catalog, versions);
-        var feed = new PublishFeed(store, config.publishFeedCapacity());
+        var feed = new PublishFeed(store, config.publishFeedBytes());
         var bindingRecords = new BindingRecords(store, handlers, tablets, versions, feed);
         var labels = new LabelTable(store, handlers, catalog);
         var transactions = new OpenTransactions(store);

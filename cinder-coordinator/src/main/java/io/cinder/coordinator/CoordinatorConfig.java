@@ -10,7 +10,7 @@ import java.time.Duration;
 /// @param maxIncomingReplicasPerNode how many replicas may be moving to one node at once
 /// @param tabletRemovalDelay how long dropped and moved replicas stay readable; at least the query timeout
 /// @param historyRetention how long the full record of a closed transaction stays
-/// @param publishFeedCapacity how many (node, tablet) pairs the publish events in memory may name
+/// @param publishFeedBytes the heap for recent publish events
 public record CoordinatorConfig(
         Duration taskInterval,
         Duration nodeTimeout,
@@ -18,7 +18,7 @@ public record CoordinatorConfig(
         int maxIncomingReplicasPerNode,
         Duration tabletRemovalDelay,
         Duration historyRetention,
-        int publishFeedCapacity) {
+        int publishFeedBytes) {
     public static final CoordinatorConfig DEFAULT = new CoordinatorConfig(
             // Half a heartbeat interval.
             Duration.ofMillis(250),
@@ -32,6 +32,6 @@ public record CoordinatorConfig(
             Duration.ofMinutes(5),
             // Long enough to investigate a load after a weekend.
             Duration.ofDays(7),
-            // About 30 MB: 30 s of 4,000 loads a minute, each on 32 tablets.
-            200_000);
+            // 18 s of 40,000 loads a minute on 32 tablets each, which exceeds the node timeout.
+            32 << 20);
 }

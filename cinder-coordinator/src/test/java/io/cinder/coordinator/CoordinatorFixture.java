@@ -54,7 +54,7 @@ final class CoordinatorFixture {
             2,
             Duration.ofSeconds(5),
             Duration.ofSeconds(60),
-            500);
+            30_000);
 
     final Simulation simulation = new Simulation(1);
     final ScriptedGroup group = new ScriptedGroup(simulation, CONFIG);

@@ -14,15 +14,12 @@ import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.codec.TypeId;
-import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
-import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -74,23 +71,17 @@ public final class BindingRecords {
             return;
         }
         var bindings = new ArrayList<VersionBinding>(manifests.size());
-        var bindingsByNode = new LinkedHashMap<NodeId, List<VersionBinding>>();
+        var placements = new ArrayList<TabletPlacement>(manifests.size());
         for (TabletManifest manifest : manifests) {
             TabletState tablet = tablets.findTablet(manifest.tabletId()).orElseThrow();
-            var binding = new VersionBinding(manifest, versions.assignNextVersion(tablet, manifest.rowCount()));
-            bindings.add(binding);
-            for (TabletPlacement.Holder holder : tablet.getPlacement().getHolders()) {
-                bindingsByNode
-                        .computeIfAbsent(holder.nodeId(), _ -> new ArrayList<>(2))
-                        .add(binding);
-            }
+            bindings.add(new VersionBinding(manifest, versions.assignNextVersion(tablet, manifest.rowCount())));
+            placements.add(tablet.getPlacement());
         }
         long sequenceNumber = sequenceNumbers.incrementAndGet();
         records.putValue(
                 sequenceNumber, new BindingRecord(sequenceNumber, store.getLogIndex(), transactionId, bindings));
         markRetained(sequenceNumber);
-        bindingsByNode.forEach((nodeId, nodeBindings) ->
-                feed.addEvent(nodeId, new PublishEvent.TransactionCommitted(transactionId, nodeBindings)));
+        feed.addCommit(new PackedCommit(transactionId, bindings, placements));
     }
 
     /// Visits the retained records from `fromSequenceNumber` on, in commit order, until `visitor` returns false.

@@ -17,57 +17,72 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /// The recent events of each node, which every coordinator derives from the log. Confined to the event loop.
 ///
 /// The feed is a bounded cache and is not stored. A node whose cursor has fallen out of it reads its assignments and
 /// the binding records instead, so nothing here waits for a node.
 public final class PublishFeed {
+    /// The estimated heap size of an entry without its contents, and of one tablet's assignment.
+    private static final int RECORD_BYTES = 150;
+
     /// An event, and the entry that caused it.
-    record Item(NodeId nodeId, EntryStamp stamp, PublishEvent event) {}
+    record Item(EntryStamp stamp, PublishEvent event) {}
+
+    /// What the feeds of `nodeIds` share.
+    private record Entry(EntryStamp stamp, int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int sizeBytes) {}
 
     private static final class NodeFeed {
-        private final Deque<Item> items = new ArrayDeque<>();
+        private final Deque<Entry> entries = new ArrayDeque<>();
         private long evictedThroughIndex;
     }
 
     private final StateStore store;
-    private final int capacity;
+    private final int capacityBytes;
     private final long startIndex;
-    private final Map<NodeId, NodeFeed> nodeFeeds = new HashMap<>();
-    private final Queue<Item> evictionQueue = new ArrayDeque<>();
+    private final Map<Integer, NodeFeed> nodeFeeds = new HashMap<>();
+    private final Queue<Entry> evictionQueue = new ArrayDeque<>();
     private final Set<NodeId> nodeIdsWithNewEvents = new LinkedHashSet<>();
-    private long totalWeight;
+    private long totalBytes;
 
-    /// @param capacity how many (node, tablet) pairs the retained events may name
-    public PublishFeed(StateStore store, int capacity) {
+    public PublishFeed(StateStore store, int capacityBytes) {
         this.store = store;
-        this.capacity = capacity;
+        this.capacityBytes = capacityBytes;
         this.startIndex = store.getLogIndex();
     }
 
     /// Adds an effect of the entry that is being applied.
     public void addEvent(NodeId nodeId, PublishEvent event) {
-        var item = new Item(nodeId, store.getStamp(), event);
-        nodeFeeds.computeIfAbsent(nodeId, _ -> new NodeFeed()).items.add(item);
-        evictionQueue.add(item);
-        totalWeight += getWeight(event);
-        nodeIdsWithNewEvents.add(nodeId);
+        int tabletCount = switch (event) {
+            case PublishEvent.TransactionCommitted committed ->
+                committed.bindings().size();
+            case PublishEvent.ReplicasAssigned assigned ->
+                assigned.assignments().size();
+            case PublishEvent.ReplicasRemoved removed -> removed.tabletIds().size();
+            case PublishEvent.TableAltered _ -> 0;
+        };
+        addEntry(new int[] {nodeId.value()}, _ -> event, tabletCount * RECORD_BYTES);
+    }
+
+    /// Adds an event for each holder of `commit`.
+    void addCommit(PackedCommit commit) {
+        addEntry(commit.getNodeIds(), commit::createEvent, commit.getSizeBytes());
     }
 
     /// Returns the node's events after `afterIndex` in order, or nothing if some of them may have been evicted.
     Optional<List<Item>> findItemsAfter(NodeId nodeId, long afterIndex) {
-        NodeFeed feed = nodeFeeds.get(nodeId);
+        NodeFeed feed = nodeFeeds.get(nodeId.value());
         if (afterIndex < startIndex || (feed != null && afterIndex < feed.evictedThroughIndex)) {
             return Optional.empty();
         }
         var newestFirst = new ArrayList<Item>();
         if (feed != null) {
-            for (Item item : feed.items.reversed()) {
-                if (item.stamp().logIndex() <= afterIndex) {
+            for (Entry entry : feed.entries.reversed()) {
+                if (entry.stamp().logIndex() <= afterIndex) {
                     break;
                 }
-                newestFirst.add(item);
+                newestFirst.add(new Item(entry.stamp(), entry.createEvent().apply(nodeId)));
             }
         }
         return Optional.of(newestFirst.reversed());
@@ -86,23 +101,26 @@ public final class PublishFeed {
         List<NodeId> nodeIds = List.copyOf(nodeIdsWithNewEvents);
         nodeIdsWithNewEvents.clear();
         nodeIds.forEach(listener);
-        while (totalWeight > capacity) {
-            Item oldest = evictionQueue.remove();
-            NodeFeed feed = requireNonNull(nodeFeeds.get(oldest.nodeId()));
-            feed.items.removeFirst();
-            feed.evictedThroughIndex = oldest.stamp().logIndex();
-            totalWeight -= getWeight(oldest.event());
+        while (totalBytes > capacityBytes) {
+            Entry oldest = evictionQueue.remove();
+            for (int nodeId : oldest.nodeIds()) {
+                NodeFeed feed = requireNonNull(nodeFeeds.get(nodeId));
+                feed.entries.removeFirst();
+                feed.evictedThroughIndex = oldest.stamp().logIndex();
+            }
+            totalBytes -= oldest.sizeBytes();
         }
     }
 
-    private static int getWeight(PublishEvent event) {
-        return switch (event) {
-            case PublishEvent.TransactionCommitted committed ->
-                committed.bindings().size();
-            case PublishEvent.ReplicasAssigned assigned ->
-                assigned.assignments().size();
-            case PublishEvent.ReplicasRemoved removed -> removed.tabletIds().size();
-            case PublishEvent.TableAltered _ -> 1;
-        };
+    private void addEntry(int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int contentBytes) {
+        // Each node takes an ID and a reference.
+        int sizeBytes = RECORD_BYTES + contentBytes + 2 * Integer.BYTES * nodeIds.length;
+        var entry = new Entry(store.getStamp(), nodeIds, createEvent, sizeBytes);
+        for (int nodeId : nodeIds) {
+            nodeFeeds.computeIfAbsent(nodeId, _ -> new NodeFeed()).entries.add(entry);
+            nodeIdsWithNewEvents.add(new NodeId(nodeId));
+        }
+        evictionQueue.add(entry);
+        totalBytes += sizeBytes;
     }
 }

@@ -50,7 +50,7 @@ public final class CoordinatorOptions extends ServerOptions {
                 maxIncomingReplicas,
                 Duration.ofSeconds(removalDelaySeconds),
                 defaults.historyRetention(),
-                defaults.publishFeedCapacity());
+                defaults.publishFeedBytes());
     }
 
     @Override

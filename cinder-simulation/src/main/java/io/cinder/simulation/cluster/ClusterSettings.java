@@ -58,7 +58,7 @@ record ClusterSettings(
                 /* maxIncomingReplicasPerNode= */ random.nextInt(1, 8),
                 /* tabletRemovalDelay= */ Duration.ofMillis(random.nextInt(3000)),
                 /* historyRetention= */ Duration.ofSeconds(random.nextInt(5, 60)),
-                /* publishFeedCapacity= */ random.nextBoolean() ? random.nextInt(50, 500) : 100_000);
+                /* publishFeedBytes= */ random.nextBoolean() ? random.nextInt(1_200, 12_000) : 2_400_000);
     }
 
     private static StorageConfig drawStorageConfig(RandomGenerator random) {
