@@ -10,6 +10,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,10 +29,16 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
+    /// The coordinators' heartbeat timeout. No other member can have replaced a leader that answered more recently.
+    private static final Duration MIN_FAILOVER_TIME = Duration.ofMillis(600);
+
     /// When a request that the same leader has not answered counts as lost. It doubles with each attempt.
     private static final Duration INITIAL_RESEND_DELAY = Duration.ofMillis(500);
 
     private static final int MAX_RESEND_DOUBLINGS = 3;
+
+    /// Applied at each answer, so a slow one counts for about the next twenty.
+    private static final double PEAK_LATENCY_DECAY = 0.95;
     private static final Set<ErrorCode> RETRIED_CODES =
             EnumSet.of(ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.TIMEOUT);
 
@@ -43,6 +50,8 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     private boolean checkScheduled;
     private long nextProbeNanos;
     private long nextLeaderProbeNanos;
+    private long lastAnswerNanos;
+    private long peakLatencyNanos;
     private long lastProbeRound;
     private long lastAnsweredProbeRound;
 
@@ -53,6 +62,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.directory = new CoordinatorDirectory(scheduler, rpc, coordinatorAddresses);
         this.nextProbeNanos = scheduler.getNanoTime();
         this.nextLeaderProbeNanos = nextProbeNanos;
+        this.lastAnswerNanos = nextProbeNanos;
     }
 
     @Override
@@ -97,7 +107,6 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
         nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos() / 2;
         long round = ++lastProbeRound;
-        directory.refreshAddresses(CoordinatorDirectory.URGENT_REFRESH_INTERVAL);
         for (Address address : chooseProbeAddresses(nowNanos)) {
             // A failed probe only means that this member does not lead.
             Futures.addCallback(
@@ -108,18 +117,39 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
     }
 
-    /// A slow leader would become slower if all nodes probed it in every round. Its answer matters only for a resend.
+    /// Slow coordinators would become slower if all nodes probed them in every round. The leader's answer matters only
+    /// for a resend, and those of the others only if the leader is silent.
     private List<Address> chooseProbeAddresses(long nowNanos) {
         Address leader = leaderAddress;
+        List<Address> addresses = new ArrayList<>();
+        if (leader == null || nowNanos - lastAnswerNanos >= MIN_FAILOVER_TIME.toNanos()) {
+            directory.refreshAddresses(CoordinatorDirectory.URGENT_REFRESH_INTERVAL);
+            addresses.addAll(directory.getAddresses());
+            addresses.remove(leader);
+        }
         if (leader != null
                 && nowNanos - nextLeaderProbeNanos >= 0
                 && pendingCalls.stream().anyMatch(call -> call.needsAttemptAt(leader))) {
             nextLeaderProbeNanos = nowNanos + INITIAL_RESEND_DELAY.toNanos();
-            return directory.getAddresses();
+            addresses.add(leader);
         }
-        return directory.getAddresses().stream()
-                .filter(address -> !address.equals(leader))
-                .toList();
+        return addresses;
+    }
+
+    private void recordAnswer(Address address, long sendNanos) {
+        if (address.equals(leaderAddress)) {
+            lastAnswerNanos = scheduler.getNanoTime();
+            peakLatencyNanos = Math.max(lastAnswerNanos - sendNanos, (long) (PEAK_LATENCY_DECAY * peakLatencyNanos));
+        }
+    }
+
+    /// Follows the leader's latency, because resending requests that are only queued would multiply an overload.
+    private long getResendDelayNanos(int attemptCount) {
+        long initialNanos = INITIAL_RESEND_DELAY.toNanos();
+        return Math.clamp(
+                2 * peakLatencyNanos,
+                initialNanos << Math.clamp(attemptCount - 1L, 0, MAX_RESEND_DOUBLINGS),
+                initialNanos << MAX_RESEND_DOUBLINGS);
     }
 
     private void onLeaderConfirmed(Address address, long round) {
@@ -128,6 +158,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
         lastAnsweredProbeRound = round;
         leaderAddress = address;
+        lastAnswerNanos = scheduler.getNanoTime();
         for (PendingCall<?> call : List.copyOf(pendingCalls)) {
             call.failIfExpired();
             if (call.needsAttemptAt(address)) {
@@ -159,7 +190,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
 
         boolean needsAttemptAt(Address leader) {
-            long delayNanos = INITIAL_RESEND_DELAY.toNanos() << Math.clamp(attemptCount - 1L, 0, MAX_RESEND_DOUBLINGS);
+            long delayNanos = getResendDelayNanos(attemptCount);
             return !result.isDone()
                     && (!leader.equals(destination) || scheduler.getNanoTime() - attemptNanos >= delayNanos);
         }
@@ -167,11 +198,13 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         void sendTo(Address address) {
             int attemptNumber = ++attemptCount;
             destination = address;
-            attemptNanos = scheduler.getNanoTime();
+            long sendNanos = scheduler.getNanoTime();
+            attemptNanos = sendNanos;
             Futures.addCallback(
                     rpc.call(address, request, timeout.minusNanos(attemptNanos - startNanos)),
                     scheduler,
                     response -> {
+                        recordAnswer(address, sendNanos);
                         pendingCalls.remove(this);
                         result.complete(response);
                     },

@@ -1,0 +1,63 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SlowLeaderTest {
+    private static final Duration LATENCY = Duration.ofMillis(1_500);
+    private static final int CALL_COUNT = 50;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess leader = simulation.addProcess("leader");
+    private final SimulatedProcess follower = simulation.addProcess("follower");
+    private final SimulatedProcess node = simulation.addProcess("node");
+    private final CoordinatorClient client = new RetryingCoordinatorClient(
+            node.getEnvironment(), node.getRpc(), List.of(leader.getAddress(), follower.getAddress()));
+    private int requestCount;
+
+    @Test
+    void sendsNoProbeOrDuplicateWhileSlowLeaderAnswers() {
+        leader.getRpc().registerHandler(ProbeLeader.class, _ -> answerSlowly(Empty.INSTANCE));
+        leader.getRpc()
+                .registerHandler(
+                        GetClusterStatus.class, _ -> answerSlowly(new GetClusterStatus.Response("leader", List.of())));
+        follower.getRpc().registerHandler(ProbeLeader.class, _ -> {
+            requestCount++;
+            throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator 'follower' is not the leader");
+        });
+        // The client first has to find the leader and observe its latency.
+        sendCalls();
+        requestCount = 0;
+
+        sendCalls();
+
+        assertThat(requestCount).isEqualTo(CALL_COUNT);
+    }
+
+    private void sendCalls() {
+        for (int index = 0; index < CALL_COUNT; index++) {
+            var _ = client.call(new GetClusterStatus(), CoordinatorFixture.TIMEOUT);
+            simulation.runFor(Duration.ofMillis(200));
+        }
+    }
+
+    private <R> CompletableFuture<R> answerSlowly(R response) {
+        requestCount++;
+        var result = new CompletableFuture<R>();
+        leader.getEnvironment().scheduler().schedule(LATENCY, () -> result.complete(response));
+        return result;
+    }
+}
