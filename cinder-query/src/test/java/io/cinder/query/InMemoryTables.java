@@ -10,6 +10,7 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
@@ -73,7 +74,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                         addresses.get(index),
                         0,
                         "",
-                        NodeState.ALIVE))
+                        NodeState.ALIVE,
+                        NodeMembership.ACTIVE))
                 .toList();
     }
 

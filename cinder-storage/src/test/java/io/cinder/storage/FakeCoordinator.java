@@ -18,6 +18,7 @@ import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.metadata.ReadSnapshot;
@@ -182,7 +183,15 @@ final class FakeCoordinator {
         var incarnation = new NodeIncarnation(nodeId, incarnationsByNonce.size() + 1L);
         if (incarnationsByNonce.putIfAbsent(request.startNonce(), incarnation) == null) {
             nodes.put(
-                    nodeId, new NodeDescriptor(incarnation, request.name(), request.address(), 0, "", NodeState.ALIVE));
+                    nodeId,
+                    new NodeDescriptor(
+                            incarnation,
+                            request.name(),
+                            request.address(),
+                            0,
+                            "",
+                            NodeState.ALIVE,
+                            NodeMembership.ACTIVE));
             reports.remove(nodeId);
             events.add(new PublishEvent.TableAltered(TABLE));
         }

@@ -96,10 +96,9 @@ final class MountedDisk implements Disk {
 
     @Override
     public void syncDirectory(String path) throws IOException {
-        if (device.beginSync(generation)) {
-            getInode(path, true);
-            namespace.syncDirectory(path);
-        }
+        device.beginSync(generation);
+        getInode(path, true);
+        namespace.syncDirectory(path);
     }
 
     @Override
@@ -155,9 +154,8 @@ final class MountedDisk implements Disk {
         @Override
         public void sync() throws IOException {
             checkOpen();
-            if (device.beginSync(generation)) {
-                inode.sync();
-            }
+            device.beginSync(generation);
+            inode.sync();
         }
 
         @Override

@@ -19,7 +19,6 @@ public final class SimulatedDisk {
     private long capacityBytes = 1L << 40;
     private long usedBytes;
     private double errorProbability;
-    private boolean syncIgnored;
     private long syncCount;
     private int operationsUntilCrash;
     private @Nullable Runnable crash;
@@ -81,11 +80,6 @@ public final class SimulatedDisk {
         getInode(path).setUnreadable(unreadable);
     }
 
-    /// Makes syncs succeed without effect, to prove that a checker detects lost data.
-    public void setSyncIgnored(boolean ignored) {
-        syncIgnored = ignored;
-    }
-
     /// Returns the sorted paths of all files.
     public List<String> listFiles() {
         return listFiles(inode -> !inode.isDirectory());
@@ -139,11 +133,9 @@ public final class SimulatedDisk {
         beginRead(mountGeneration);
     }
 
-    /// Returns whether the sync takes effect.
-    boolean beginSync(int mountGeneration) throws IOException {
+    void beginSync(int mountGeneration) throws IOException {
         beginChange(mountGeneration);
         syncCount++;
-        return !syncIgnored;
     }
 
     /// Accounts for a change of file size, which may be negative.

@@ -5,7 +5,6 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transport.Address;
-import io.cinder.protocol.transport.Transport;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -49,10 +48,6 @@ public final class SimulatedProcess {
 
     public Environment getEnvironment() {
         return run.environment();
-    }
-
-    public Transport getTransport() {
-        return run.transport();
     }
 
     /// Returns this run's endpoint. The first call makes it the listener of the transport.

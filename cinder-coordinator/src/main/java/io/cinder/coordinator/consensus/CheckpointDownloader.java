@@ -34,9 +34,8 @@ final class CheckpointDownloader {
 
     private final MemberContext context;
     private final Disk disk;
-    // Verifying a large store again could take longer than the leader's snapshot interval, and so never succeed in
-    // time.
-    // Only the tasks of the running download use this set.
+    /// Verifying a large store again could outlast the leader's snapshot interval, so no download would be installed.
+    /// Only the tasks of the running download use this set.
     private final Set<String> verifiedFiles = new HashSet<>();
     private boolean downloading;
     private @Nullable Download finishedDownload;

@@ -9,6 +9,7 @@ import io.cinder.coordinator.node.NodeSpace;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.transport.Address;
 import java.util.ArrayList;
@@ -62,7 +63,13 @@ class ReplicaPlacerTest {
     private NodeId addNode(String rack, NodeState state, long usableBytes) {
         var nodeId = new NodeId(nodes.size());
         var descriptor = new NodeDescriptor(
-                new NodeIncarnation(nodeId, 1), "node-" + nodeId, new Address("host", 1), 2, rack, state);
+                new NodeIncarnation(nodeId, 1),
+                "node-" + nodeId,
+                new Address("host", 1),
+                2,
+                rack,
+                state,
+                NodeMembership.ACTIVE);
         nodes.add(new NodeRecord(descriptor, new UUID(0, 0), 0, 0, new NodeSpace(usableBytes, CAPACITY_BYTES)));
         return nodeId;
     }

@@ -277,7 +277,7 @@ public final class LoadPipeline {
     /// Waits for the tasks that may still use the reader. Closing a spool file blocks.
     private void closeReader() {
         CompletableFuture<?> runningTasks =
-                CompletableFuture.allOf(tasks.stream().map(Task::result).toArray(CompletableFuture<?>[]::new));
+                Futures.allOf(tasks.stream().map(Task::result).toList());
         Futures.addCallback(
                 runningTasks
                         .handle((_, _) -> reader)

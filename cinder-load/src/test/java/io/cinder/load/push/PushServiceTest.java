@@ -16,6 +16,7 @@ import io.cinder.load.transaction.TransactionConfig;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
@@ -266,7 +267,14 @@ class PushServiceTest {
         SimulatedProcess process = processes.get(nodeIndex);
         coordinator.nodes.put(
                 incarnation.nodeId(),
-                new NodeDescriptor(incarnation, process.getName(), process.getAddress(), 0, "rack", NodeState.ALIVE));
+                new NodeDescriptor(
+                        incarnation,
+                        process.getName(),
+                        process.getAddress(),
+                        0,
+                        "rack",
+                        NodeState.ALIVE,
+                        NodeMembership.ACTIVE));
         return incarnation;
     }
 

@@ -14,11 +14,6 @@ public record NodeDescriptor(
         String rack,
         NodeState state,
         NodeMembership membership) {
-    public NodeDescriptor(
-            NodeIncarnation incarnation, String name, Address address, int httpPort, String rack, NodeState state) {
-        this(incarnation, name, address, httpPort, rack, state, NodeMembership.ACTIVE);
-    }
-
     public NodeId getId() {
         return incarnation.nodeId();
     }

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -207,10 +208,10 @@ public final class DistributedQueryEngine implements QueryEngine {
     private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks) {
         return CompletableFuture.completedFuture(tasks)
                 .thenComposeAsync(
-                        _ -> CompletableFuture.allOf(tasks.stream()
+                        _ -> Futures.allOf(tasks.stream()
                                 .map(task ->
                                         environment.workers().submit(WorkClass.QUERY, Executors.callable(task, true)))
-                                .toArray(CompletableFuture<?>[]::new)),
+                                .toList()),
                         environment.scheduler());
     }
 
