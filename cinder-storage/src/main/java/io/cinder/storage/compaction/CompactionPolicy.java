@@ -14,9 +14,23 @@ import java.util.Set;
 /// `n` equal inputs and near 1 if one input dominates, so size tiers form without fixed boundaries.
 final class CompactionPolicy {
     private final CompactionConfig config;
+    private final int maxFanIn;
 
     CompactionPolicy(CompactionConfig config) {
+        this(config, config.maxFanIn());
+    }
+
+    private CompactionPolicy(CompactionConfig config, int maxFanIn) {
         this.config = config;
+        this.maxFanIn = maxFanIn;
+    }
+
+    boolean canReduceFanIn() {
+        return maxFanIn > 2;
+    }
+
+    CompactionPolicy halveFanIn() {
+        return new CompactionPolicy(config, Math.ceilDiv(maxFanIn, 2));
     }
 
     long getFinalSegmentBytes() {
@@ -51,7 +65,7 @@ final class CompactionPolicy {
 
     /// Splits the segments of one compaction into merges within the limits on fan-in and size.
     List<List<SegmentSelection>> partitionInputs(List<SegmentSelection> segments) {
-        int fanIn = Math.ceilDiv(segments.size(), Math.ceilDiv(segments.size(), config.maxFanIn()));
+        int fanIn = Math.ceilDiv(segments.size(), Math.ceilDiv(segments.size(), maxFanIn));
         List<List<SegmentSelection>> merges = new ArrayList<>();
         long mergeBytes = 0;
         for (SegmentSelection segment : segments) {
@@ -77,7 +91,7 @@ final class CompactionPolicy {
             Rowset rowset = candidates.get(index);
             totalBytes += rowset.getSizeBytes();
             segmentCount += rowset.getSegmentCount();
-            if (bestCount > 0 && (segmentCount > config.maxFanIn() || totalBytes > config.maxMergeBytes())) {
+            if (bestCount > 0 && (segmentCount > maxFanIn || totalBytes > config.maxMergeBytes())) {
                 break;
             }
             weightedLogSizeSum += rowset.getSizeBytes() * StrictMath.log((double) getMeanSegmentBytes(rowset));

@@ -1,5 +1,7 @@
 package io.cinder.storage.compaction;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
@@ -35,6 +37,8 @@ public final class Compactor {
 
     /// A merge of this size takes about 100 ms. Larger ones leave a worker free for the small merges of hot replicas.
     private static final long LARGE_MERGE_BYTES = 16 << 20;
+    /// Fits one block of each of 128 inputs with 190 string bytes per row. A merge holds several copies of its buffer.
+    private static final long MAX_BUFFER_BYTES = 24 << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final LocalStorage storage;
@@ -114,7 +118,7 @@ public final class Compactor {
             return;
         }
         long nowNanos = storage.getScheduler().getNanoTime();
-        Candidate candidate = candidates.computeIfAbsent(replica, _ -> new Candidate(replica, nowNanos));
+        Candidate candidate = candidates.computeIfAbsent(replica, _ -> new Candidate(replica, policy, nowNanos));
         if (candidate.publishedVersion != replica.getPublishedVersion()) {
             candidate.publishedVersion = replica.getPublishedVersion();
             candidate.lastLoadNanos = nowNanos;
@@ -138,8 +142,12 @@ public final class Compactor {
             if (!inputs.isEmpty()
                     && inputBytes < storage.diskMonitor().getUsableBytes()
                     && (!large || runningLargeCount < Math.max(1, maxRunningCount - 1))) {
-                startMerge(
-                        new Merge(candidate, inputs, large, storage.directory().createWriter()));
+                startMerge(new Merge(
+                        candidate,
+                        candidate.policy,
+                        inputs,
+                        large,
+                        storage.directory().createWriter()));
                 queue.add(candidate);
             }
         }
@@ -147,14 +155,15 @@ public final class Compactor {
 
     private List<Rowset> selectInputs(Candidate candidate) {
         long nowNanos = storage.getScheduler().getNanoTime();
-        if (nowNanos - candidate.retryNanos < 0) {
+        boolean hasWideRows = !candidate.policy.equals(policy);
+        if (nowNanos - candidate.retryNanos < 0 || (hasWideRows && candidate.runningCount > 0)) {
             return List.of();
         }
         boolean preferred = candidate.replica.isPreferredForMerges();
         long idleDelayNanos = config.idleDelay().toNanos() * (preferred ? 1 : 2);
 
         boolean idle = candidate.runningCount == 0 && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
-        return policy.selectInputs(
+        return candidate.policy.selectInputs(
                 candidate.replica.getRowsets(),
                 mergingRowsets,
                 idle ? config.idleSegmentCount() : getActiveSegmentCount(candidate.replica));
@@ -184,12 +193,21 @@ public final class Compactor {
                     finishMerge(merge);
                 },
                 failure -> {
-                    merge.candidate().retryNanos = storage.getScheduler().getNanoTime() + RETRY_DELAY.toNanos();
-                    if (enabled) {
-                        storage.handleReadFailure("compact", replica, merge.inputs(), failure);
-                    }
+                    handleFailure(merge, failure);
                     finishMerge(merge);
                 });
+    }
+
+    private void handleFailure(Merge merge, CinderException failure) {
+        Candidate candidate = merge.candidate();
+        if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED && merge.policy().canReduceFanIn()) {
+            candidate.policy = merge.policy().halveFanIn();
+            return;
+        }
+        candidate.retryNanos = storage.getScheduler().getNanoTime() + RETRY_DELAY.toNanos();
+        if (enabled) {
+            storage.handleReadFailure("compact", candidate.replica, merge.inputs(), failure);
+        }
     }
 
     private MergeResult mergeRowsets(TableSchema schema, Merge merge) throws IOException {
@@ -201,8 +219,8 @@ public final class Compactor {
         }
         List<StoredSegment> outputs = new ArrayList<>();
         long rowCount = 0;
-        for (List<SegmentSelection> inputs : policy.partitionInputs(segments)) {
-            rowCount += mergers.mergeSegments(schema, inputs, merge.writer());
+        for (List<SegmentSelection> inputs : merge.policy().partitionInputs(segments)) {
+            rowCount += mergers.mergeSegments(schema, inputs, merge.writer(), MAX_BUFFER_BYTES);
             outputs.add(merge.writer().finishSegment());
         }
         return new MergeResult(new Rowset(versions, null, outputs), rowCount);
@@ -224,18 +242,26 @@ public final class Compactor {
 
     private static final class Candidate {
         final Replica replica;
+        /// Its fan-in is lower than the default if the rows are too wide for `MAX_BUFFER_BYTES`.
+        CompactionPolicy policy;
         long publishedVersion;
         long lastLoadNanos;
         long retryNanos;
         int runningCount;
 
-        Candidate(Replica replica, long nowNanos) {
+        Candidate(Replica replica, CompactionPolicy policy, long nowNanos) {
             this.replica = replica;
+            this.policy = policy;
             this.retryNanos = nowNanos;
         }
     }
 
-    private record Merge(Candidate candidate, List<Rowset> inputs, boolean large, SegmentFileWriter writer) {}
+    private record Merge(
+            Candidate candidate,
+            CompactionPolicy policy,
+            List<Rowset> inputs,
+            boolean large,
+            SegmentFileWriter writer) {}
 
     private record MergeResult(Rowset rowset, long rowCount) {}
 }

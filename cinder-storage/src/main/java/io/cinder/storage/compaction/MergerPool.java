@@ -19,8 +19,14 @@ public final class MergerPool {
     /// Writes the selected rows as one segment, and returns their count. It blocks.
     public long mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output)
             throws IOException {
+        return mergeSegments(schema, inputs, output, Long.MAX_VALUE);
+    }
+
+    /// Fails with `LIMIT_EXCEEDED` if the merge needs fewer inputs to stay within `maxBufferBytes`.
+    long mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output, long maxBufferBytes)
+            throws IOException {
         SegmentMerger merger = Objects.requireNonNullElseGet(idleMergers.poll(), SegmentMerger::new);
-        List<SegmentVersion> versions = merger.mergeSegments(schema, inputs, output);
+        List<SegmentVersion> versions = merger.mergeSegments(schema, inputs, output, maxBufferBytes);
         // A merger that failed is not reused, because its state is unknown.
         idleMergers.add(merger);
         return versions.stream().mapToLong(SegmentVersion::rowCount).sum();

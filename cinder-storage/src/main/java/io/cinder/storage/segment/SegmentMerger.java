@@ -31,7 +31,20 @@ public final class SegmentMerger {
     /// Writes the selected rows of `inputs` with the columns of `schema`, and returns their versions.
     public List<SegmentVersion> mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output)
             throws IOException {
-        return mergeRows(schema, inputs, /* storesVersions= */ true, output);
+        return mergeSegments(schema, inputs, output, Long.MAX_VALUE);
+    }
+
+    /// Fails with `LIMIT_EXCEEDED` if the strings in the current blocks of three or more inputs exceed
+    /// `maxBufferBytes`.
+    public List<SegmentVersion> mergeSegments(
+            TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output, long maxBufferBytes)
+            throws IOException {
+        return mergeRows(
+                schema,
+                inputs,
+                /* storesVersions= */ true,
+                output,
+                inputs.size() > 2 ? maxBufferBytes : Long.MAX_VALUE);
     }
 
     /// Writes the rows of load segments as one load segment, and returns their count.
@@ -42,13 +55,17 @@ public final class SegmentMerger {
                 .map(source ->
                         new SegmentSelection(Segment.open(source).bindVersion(1, new TransactionId(0)), VersionSet.ALL))
                 .toList();
-        return mergeRows(schema, inputs, /* storesVersions= */ false, output)
+        return mergeRows(schema, inputs, /* storesVersions= */ false, output, Long.MAX_VALUE)
                 .getFirst()
                 .rowCount();
     }
 
     private List<SegmentVersion> mergeRows(
-            TableSchema schema, List<SegmentSelection> inputs, boolean storesVersions, SegmentOutput output)
+            TableSchema schema,
+            List<SegmentSelection> inputs,
+            boolean storesVersions,
+            SegmentOutput output,
+            long maxBufferBytes)
             throws IOException {
         inputs.forEach(input -> checkSchemaIsCurrent(schema, input.segment()));
         List<Column> columns = new ArrayList<>(schema.columns());
@@ -61,9 +78,11 @@ public final class SegmentMerger {
         Queue<MergeInput> unfinished = new PriorityQueue<>(Comparator.comparing(MergeInput::getLastKey, SortKey.ORDER));
         for (SegmentSelection selection : inputs) {
             bufferNextBlock(new MergeInput(schema, columns, selection), unfinished);
+            checkBufferSize(maxBufferBytes);
         }
         long rowCount = 0;
         do {
+            checkBufferSize(maxBufferBytes);
             fillBuffer(unfinished, RowGroup.getMaxRowCount(columns.size()));
             rowCount += writeFinalRows(schema, unfinished.peek());
             flushOutput(output);
@@ -91,6 +110,16 @@ public final class SegmentMerger {
                     ErrorCode.VERSION_NOT_AVAILABLE,
                     "A segment with nextColumnId=%d has a column that was added after schemaVersion=%d"
                             .formatted(segment.getNextColumnId(), schema.version()));
+        }
+    }
+
+    private void checkBufferSize(long maxBufferBytes) {
+        long stringBytes = RowGroup.getStringBytes(buffer.getRows());
+        if (stringBytes > maxBufferBytes) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A merge buffers stringBytes=%d, which exceeds maxBufferBytes=%d"
+                            .formatted(stringBytes, maxBufferBytes));
         }
     }
 

@@ -40,6 +40,23 @@ class SegmentMergerTest {
     }
 
     @Test
+    void refusesThreeInputsOverTheBufferLimitButMergesTwo() throws IOException {
+        var schema = new TableSchema(
+                1, List.of(new Column(0, "content", DataType.STRING, false)), List.of(0), List.of(0), 1, null);
+        List<SegmentSelection> inputs = new ArrayList<>();
+        for (int version = 1; version <= 3; version++) {
+            Segment segment = encodeVersion(schema, List.of(List.of(version + "x".repeat(999))), version);
+            inputs.add(new SegmentSelection(segment, VersionSet.ALL));
+        }
+
+        assertThat(merger.mergeSegments(schema, inputs, _ -> {}, 4_000)).hasSize(3);
+        assertThat(merger.mergeSegments(schema, inputs.subList(0, 2), _ -> {}, 1_500))
+                .hasSize(2);
+        assertThatThrownBy(() -> merger.mergeSegments(schema, inputs, _ -> {}, 1_500))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
     void fillsAddedColumnsWithTheirDefaultsAndOmitsDroppedOnes() throws IOException {
         Column id = new Column(0, "id", DataType.INT, false);
         TableSchema before = new TableSchema(

@@ -1,0 +1,70 @@
+# An independent check of the promises
+
+The simulation and `cinder verify` share their assumptions with the code. This check uses neither. Its recorder and
+checker are Python programs outside the repository, which use only `bin/cinder`, HTTP and the MySQL protocol.
+
+## Promises
+
+| Promise | Rule for the record |
+|---|---|
+| Atomic | A read has a batch's exact count and sums, or none of its rows. It has the batch exactly if its `snapshot` is at least the commit index. |
+| Once | A label has at most one `Success`, payload and transaction. A duplicate answer means that this payload won, and a conflict that another did. |
+| Durable | Every acknowledged batch is in the final read of each node and replica number. A prepared transaction can commit. |
+| Visible, no gap | After any response shows a commit, every later read has it or fails, on any node and replica number. |
+| Offsets | A read has a prefix of each partition's committed records. Row counts and `NextOffsets` form one linearizable counter. |
+| Exact | A hash of all stored values equals that of the input, on each replica number. |
+| Definite failures | Truncated bodies, aborted transactions and attempts with a definite failure are never visible. |
+| No stall | During a tolerated fault, which lasts 7 s, each push and query on an unaffected node succeeds within 5 s. |
+| Bounded | No process exits by itself, and valid pushes fail only retryably. |
+
+## Method
+
+Three coordinators and four nodes each have a network namespace and a tmpfs. Clients send pushes (with concurrent and
+late retries, conflicts, and truncated or stalled bodies), two-phase pushes, file loads and Kafka transactions, a fifth
+of which abort. Readers use both protocols, every node and every replica number.
+
+There are 21 faults: SIGKILL of one, two or all processes; pauses; symmetric, one-way and partial partitions; and old,
+empty and full disks of a node or the leader. After each run, the checker must reject 13 tampered copies of the record,
+such as a doubled load or a stale read. It rejected all 13 in every run.
+
+| Run | Commit | Faults | Push requests | Answered reads | Committed pushes, two-phase pushes, file loads | Kafka rows | Safety | Stalled requests |
+|---|---|---|---|---|---|---|---|---|
+| 1 | a3d396c | 5 | 2,106 | 2,836 | 1,037; 0; 58 | 7,803 | Passed | 0 |
+| 2 | 086af5d with the SQL budget | 13 | 1,762 | 2,043 | 832; 88; 43 | 8,817 | Passed | 12 |
+| 3 | 3684030 | 10 | 1,268 | 1,632 | 583; 65; 34 | 6,293 | Passed | 0 |
+| 4 | d3c1105 | 9 | 1,411 | 1,871 | 709; 85; 35 | 5,934 | Passed | 15 |
+| 5 | cdff1b7 | 9 | 956 | 1,286 | 438; 56; 25 | 4,653 | Passed | 0 |
+
+A second program makes 395 checks of the HTTP API, input rules, limits and SQL with `curl` and `mariadb`. It compares
+about 45 dashboard queries with SQLite, and found no wrong answer.
+
+## Findings
+
+**A leader that no node could reach stalled everything** for the whole fault (run 2), because it kept its Raft quorum.
+The first fix transferred the leadership after 2 s without heartbeats, but only in a term that had received one. Run 4
+defeated it: the isolated coordinator was elected again 30 ms after its transfer. The monitor now outlives a term. In
+run 5, the slowest request of eight such faults took 2.62 s. A leader that only some nodes reach still stays.
+
+**Compaction of wide strings killed all three replicas, also after each restart.** With heaps of 512 MB, 49 pushes of 8
+rows of 960 KB were enough: a merge holds a decoded block of each input, but the policy sees only encoded sizes. A
+compaction now stops at 24 MiB of buffered strings, and is repeated with half the fan-in. The same data directories then
+started, and each replica returned all 392 acknowledged rows. Merges within a load or a repair still have no such bound.
+
+**SQL requests had no shared memory bound.** With the new budget, 40 concurrent statements of 15 MB gave one answer and
+39 retryable refusals.
+
+**Two query bugs**, both fixed: `LPAD` to 1 MB over a batch exhausted the heap, and
+`SELECT SUM(amount) AS amount ... ORDER BY SUM(amount)` was an error.
+
+**Unexplained:** in run 1, the cluster needed 90 s after a node restarted on an old disk until all `/health` responses
+were 200 and no replica lagged. Reads of every replica number were right from about 15 s on. That run did not record
+which condition failed. Three repetitions took 10 to 30 s.
+
+These are errors, although a dashboard author may expect them: a DATETIME literal that ends in `Z`, `WEEK`,
+`STR_TO_DATE`, `SUBSTRING_INDEX`, `GROUP_CONCAT`, `APPROX_COUNT_DISTINCT`, `PERCENTILE_APPROX` and `NTILE`.
+
+## Not checked
+
+The load average was 23 to 52 on 8 cores, so the bound of about a second could not be judged; the slowest push after a
+killed or paused leader took 0.67 to 1.77 s. A tmpfs cannot show a missing fsync. The runs had no group of five
+coordinators, replica replacement, broker failure, S3, valid Parquet or TLS, and committed about five pushes a second.
