@@ -58,3 +58,8 @@ was no wrong answer. 41 seeds missed a progress deadline, and 14 of them were re
 | 1 | A follower downloaded the leader's corrupt checkpoint forever | The follower reports it, and the leader verifies its checkpoint |
 | 2 | An empty coordinator wrote one copy of its metadata, which was then corrupted; it waited for an operator | That counts as an empty disk |
 | 1 | A delayed probe gave two restarting coordinators a higher incarnation of the third than it had, so its replies never counted | Probes carry all known incarnations |
+
+With two-phase loads added, 3 of 2,600 seeds at commit af612a2 committed another transaction than the client had prepared.
+In each, a request that had timed out began and prepared a transaction seconds later, when the label was free again. A node
+now aborts a transaction whose client had disconnected when it began. A duplicated begin message could likewise have opened
+a transaction for the client's next load to join, so an explicit begin now needs a second command from its live request.

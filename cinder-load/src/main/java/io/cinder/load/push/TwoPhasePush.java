@@ -68,7 +68,7 @@ final class TwoPhasePush {
     }
 
     private void beginTransaction() {
-        continueWith(transactions.beginWithWrite(request.toTransactionRequest()), response -> {
+        continueWith(transactions.beginWithWrite(request.toTransactionRequest(), isClientWaiting), response -> {
             TransactionStatus status = response.status();
             if (response.opened()) {
                 continueWith(transactions.openWrite(status), this::startLoading);

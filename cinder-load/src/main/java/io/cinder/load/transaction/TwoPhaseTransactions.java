@@ -50,14 +50,26 @@ public final class TwoPhaseTransactions {
     }
 
     /// Opens a transaction that waits for writes.
+    ///
+    /// It starts with an empty write, which only a live request finishes. So no load can join a transaction that an
+    /// abandoned or duplicated begin has opened under its label.
     public CompletableFuture<BeginTwoPhase.Response> beginTransaction(
-            TransactionRequest request, @Nullable Duration idleTimeout) {
-        return sendBegin(request, null, idleTimeout);
+            TransactionRequest request, @Nullable Duration idleTimeout, BooleanSupplier isClientWaiting) {
+        WriterId writer = createWriterId();
+        return sendBegin(request, writer, idleTimeout, isClientWaiting).thenCompose(response -> {
+            if (!response.opened()) {
+                return CompletableFuture.completedFuture(response);
+            }
+            var emptyWrite = new FinishWrite(writer, getState(response.status()).commit());
+            return abortOnFailure(response.status().id(), context.callCoordinator(emptyWrite))
+                    .thenApply(status -> new BeginTwoPhase.Response(true, status));
+        });
     }
 
     /// Opens a transaction whose first write is running. The caller continues with [#openWrite].
-    public CompletableFuture<BeginTwoPhase.Response> beginWithWrite(TransactionRequest request) {
-        return sendBegin(request, createWriterId(), null);
+    public CompletableFuture<BeginTwoPhase.Response> beginWithWrite(
+            TransactionRequest request, BooleanSupplier isClientWaiting) {
+        return sendBegin(request, createWriterId(), null, isClientWaiting);
     }
 
     /// Resolves the transaction of a request.
@@ -158,12 +170,24 @@ public final class TwoPhaseTransactions {
                 : context.callCoordinator(new RollBackTransaction(status.id(), userName));
     }
 
+    /// Aborts the transaction of a client that has stopped waiting, whose later requests mean another attempt.
     private CompletableFuture<BeginTwoPhase.Response> sendBegin(
-            TransactionRequest request, @Nullable WriterId writer, @Nullable Duration idleTimeout) {
+            TransactionRequest request,
+            WriterId writer,
+            @Nullable Duration idleTimeout,
+            BooleanSupplier isClientWaiting) {
         return factory.callWithTable(
-                request,
-                table -> context.callCoordinator(
-                        new BeginTwoPhase(factory.createBegin(request, table.id()), writer, idleTimeout)));
+                        request,
+                        table -> context.callCoordinator(
+                                new BeginTwoPhase(factory.createBegin(request, table.id()), writer, idleTimeout)))
+                .thenApply(response -> {
+                    if (response.opened() && !isClientWaiting.getAsBoolean()) {
+                        String reason = "The client disconnected before its transaction began";
+                        context.abortTransaction(response.status().id(), reason);
+                        throw new CinderException(ErrorCode.TIMEOUT, reason);
+                    }
+                    return response;
+                });
     }
 
     private CompletableFuture<TransactionStatus> attemptPrepare(

@@ -58,7 +58,7 @@ public final class StarRocksTransactionRoutes {
                 PushOptions.readTimeout(headers),
                 LoadSource.PUSH);
         Duration idleTimeout = headers.findTimeout("idle_transaction_timeout").orElse(null);
-        BeginTwoPhase.Response response = gateway.beginTransaction(exchange.getAccount(), request, idleTimeout);
+        BeginTwoPhase.Response response = gateway.beginTransaction(exchange, request, idleTimeout);
         TransactionStatus status = response.status();
         Map<String, Object> fields = formatSuccess(label, status);
         if (!response.opened()) {

@@ -34,9 +34,10 @@ public final class TransactionGateway {
     }
 
     BeginTwoPhase.Response beginTransaction(
-            UserAccount account, TransactionRequest request, @Nullable Duration idleTimeout) {
+            HttpExchange exchange, TransactionRequest request, @Nullable Duration idleTimeout) {
+        UserAccount account = exchange.getAccount();
         account.checkPrivilege(Privilege.LOAD, request.databaseName(), request.tableName());
-        return awaitStep(() -> transactions.beginTransaction(request, idleTimeout));
+        return awaitStep(() -> transactions.beginTransaction(request, idleTimeout, exchange::isClientConnected));
     }
 
     /// Returns the status that the other methods take, if the user may load into the transaction's table.

@@ -91,7 +91,7 @@ final class TwoPhaseLoad {
         var begin = new TransactionRequest(
                 Workload.DATABASE, table.getName(), payload.getLabel(), USER_NAME, OPTIONS.timeout(), LoadSource.PUSH);
         int splitRowIndex = random.nextInt(payload.rowCount() + 1);
-        return callNode((services, _) -> getTransactions(services).beginTransaction(begin, null))
+        return callNode((services, isWaiting) -> getTransactions(services).beginTransaction(begin, null, isWaiting))
                 .thenAccept(response -> checkStep(response.opened(), response.status()))
                 .thenCompose(_ -> pushRows(PushMode.APPEND, 0, splitRowIndex))
                 .thenCompose(_ -> pushRows(PushMode.APPEND, splitRowIndex, payload.rowCount()))
