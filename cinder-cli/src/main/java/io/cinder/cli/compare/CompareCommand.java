@@ -57,6 +57,9 @@ public final class CompareCommand extends BaseCommand {
     @Option(names = "--package-dir", paramLabel = "PATH", description = "Where npm installs the peers.")
     Path packageDirectory = Path.of(System.getProperty("user.home"), ".cache", "cinder", "peers");
 
+    @Option(names = "--offline", description = "Use the packages that an earlier run installed.")
+    boolean offline;
+
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
@@ -69,7 +72,9 @@ public final class CompareCommand extends BaseCommand {
                 .toList();
         checkArgument(!workloads.isEmpty(), "--workloads=%s matches no workload", workloadPattern);
         checkArgument(clientCount > 0, "--clients=%s is not positive", clientCount);
-        PeerShell.installPackages(packageDirectory);
+        if (!offline) {
+            PeerShell.installPackages(packageDirectory);
+        }
         for (Workload workload : workloads) {
             try (BatchFiles files = generateFiles(workload)) {
                 for (Product product : products) {
