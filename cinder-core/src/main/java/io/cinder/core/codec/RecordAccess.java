@@ -1,58 +1,38 @@
 package io.cinder.core.codec;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
-/// The constructor and the accessors of one record class. Immutable and thread-safe.
+/// Writes and reads the components of one record class. Immutable and thread-safe.
 final class RecordAccess {
     /// The JVM compiles each hot method handle separately, so all codecs of a class share one set.
     private static final ClassValue<RecordAccess> INSTANCES = new ClassValue<>() {
         @Override
         protected RecordAccess computeValue(Class<?> type) {
-            try {
-                return new RecordAccess(type);
-            } catch (ReflectiveOperationException failure) {
-                throw new IllegalArgumentException("Cannot access the components of " + type, failure);
-            }
+            return new RecordAccess(type);
         }
     };
 
-    private final MethodHandle constructor;
-    private final MethodHandle[] accessors;
+    /// Composed on first use, because a process uses few of the records for which it derives codecs.
+    private final Supplier<MethodHandle> encoder;
+
+    private final Supplier<MethodHandle> decoder;
     private final List<AnnotatedType> componentTypes;
     private final boolean isIdentifier;
 
-    private RecordAccess(Class<?> type) throws ReflectiveOperationException {
+    private RecordAccess(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
         componentTypes =
                 Arrays.stream(components).map(RecordComponent::getAnnotatedType).toList();
-        Class<?>[] types =
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-        isIdentifier = types.length == 1
-                && components[0].getName().equals("value")
-                && (types[0] == int.class || types[0] == long.class);
-        accessors = new MethodHandle[components.length];
-        for (int index = 0; index < components.length; index++) {
-            Method accessor = components[index].getAccessor();
-            accessor.setAccessible(true);
-            accessors[index] = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
-        }
-        Constructor<?> canonicalConstructor = type.getDeclaredConstructor(types);
-        canonicalConstructor.setAccessible(true);
-        constructor = MethodHandles.lookup()
-                .unreflectConstructor(canonicalConstructor)
-                .asFixedArity()
-                .asType(MethodType.genericMethodType(types.length))
-                .asSpreader(Object[].class, types.length);
+        isIdentifier = ComponentHandles.isIdentifier(type);
+        encoder = Suppliers.memoize(() -> ComponentHandles.composeEncoder(type));
+        decoder = Suppliers.memoize(() -> ComponentHandles.composeDecoder(type));
     }
 
     static RecordAccess of(Class<?> type) {
@@ -67,19 +47,18 @@ final class RecordAccess {
         return isIdentifier;
     }
 
-    Object createRecord(@Nullable Object[] values) {
+    Object readComponents(ValueCodec[] codecs, ValueReader reader) {
         try {
-            return constructor.invokeExact(values);
+            return decoder.get().invokeExact(codecs, reader);
         } catch (Throwable failure) {
             Throwables.throwIfUnchecked(failure);
             throw new IllegalStateException(failure);
         }
     }
 
-    @Nullable
-    Object getComponent(Object value, int index) {
+    void writeComponents(ValueCodec[] codecs, ValueWriter writer, Object value) {
         try {
-            return accessors[index].invokeExact(value);
+            encoder.get().invokeExact(codecs, writer, value);
         } catch (Throwable failure) {
             Throwables.throwIfUnchecked(failure);
             throw new IllegalStateException(failure);

@@ -10,6 +10,9 @@ final class ValueReader {
     /// Keeps malformed input for a recursive type from overflowing the stack.
     private static final int MAX_DEPTH = 500;
 
+    /// Zero bytes decode to the default of every type that has one. A UUID needs the most.
+    private static final int MAX_DEFAULT_VALUE_BYTES = 16;
+
     private final ByteBuffer input;
     private int depth;
 
@@ -19,6 +22,11 @@ final class ValueReader {
 
     boolean hasRemaining() {
         return input.hasRemaining();
+    }
+
+    /// Returns this reader or, if the record has no further component, one that yields a default value.
+    ValueReader selectComponentSource() {
+        return hasRemaining() ? this : new ValueReader(ByteBuffer.allocate(MAX_DEFAULT_VALUE_BYTES));
     }
 
     long readUnsigned() {
