@@ -34,6 +34,7 @@ such as a doubled load or a stale read. It rejected all 13 in every run.
 | 3 | 3684030 | 10 | 1,268 | 1,632 | 583; 65; 34 | 6,293 | Passed | 0 |
 | 4 | d3c1105 | 9 | 1,411 | 1,871 | 709; 85; 35 | 5,934 | Passed | 15 |
 | 5 | cdff1b7 | 9 | 956 | 1,286 | 438; 56; 25 | 4,653 | Passed | 0 |
+| 6 | 3958084 | 5 | 756 | 944 | 325; 25; 21 | 3,763 | Passed | 0 |
 
 A second program makes 395 checks of the HTTP API, input rules, limits and SQL with `curl` and `mariadb`. It compares
 about 45 dashboard queries with SQLite, and found no wrong answer.
@@ -65,6 +66,6 @@ These are errors, although a dashboard author may expect them: a DATETIME litera
 
 ## Not checked
 
-The load average was 23 to 52 on 8 cores, so the bound of about a second could not be judged; the slowest push after a
+The load average was 16 to 52 on 8 cores, so the bound of about a second could not be judged; the slowest push after a
 killed or paused leader took 0.67 to 1.77 s. A tmpfs cannot show a missing fsync. The runs had no group of five
 coordinators, replica replacement, broker failure, S3, valid Parquet or TLS, and committed about five pushes a second.
