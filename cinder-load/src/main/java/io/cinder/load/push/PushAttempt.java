@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /// An attempt that cannot or need not commit still hashes its whole body, because only the fingerprint tells a
 /// duplicate from a conflict.
 final class PushAttempt {
-    /// One, so that a retry never repeats the work of an attempt whose body is complete.
-    private static final int MAX_RACING_ATTEMPT_COUNT = 1;
+    /// Two, so that one slow loader never delays a label, and blind retries of a slow load at most double its work.
+    private static final int MAX_RACING_ATTEMPT_COUNT = 2;
 
     private final Loader loader;
     private final AttemptTracker attemptTracker;
