@@ -1,6 +1,7 @@
 package io.cinder.storage.file;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -11,9 +12,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /// An append-only file that holds segments. Thread-safe; reads, writes and syncs block.
 ///
@@ -31,6 +34,7 @@ public final class DataFile {
     private final AtomicBoolean hasUnsyncedWrites = new AtomicBoolean();
     private volatile long lastWriteNanos;
     private volatile boolean syncFailed;
+    private volatile byte @Nullable [] cachedContents;
 
     DataFile(long number, FileKind kind, String path, long sizeBytes, FileHandleCache handles, Scheduler scheduler) {
         this.number = number;
@@ -87,11 +91,26 @@ public final class DataFile {
         checkState(pinCount.decrementAndGet() >= 0, "Negative pinCount for path=%s", path);
     }
 
+    /// Serves reads from `contents`, in which the writer keeps each segment equal to that in the file.
+    public void setCachedContents(byte[] contents) {
+        cachedContents = contents;
+    }
+
+    /// Serves reads from the disk again, and returns the array, which running reads may still use.
+    public byte[] removeCachedContents() {
+        byte[] contents = requireNonNull(cachedContents);
+        cachedContents = null;
+        return contents;
+    }
+
     /// Returns a copy of a range.
     ///
     /// @throws CinderException with `CORRUPT_DATA` if the range does not exist, or with `DISK_FAILURE`
     public ByteBuffer readRange(long offset, int length) {
-
+        byte[] contents = cachedContents;
+        if (contents != null) {
+            return ByteBuffer.wrap(Arrays.copyOfRange(contents, (int) offset, (int) offset + length));
+        }
         ByteBuffer target = ByteBuffer.allocate(length);
         try {
             handles.accessFile(path, file -> file.readFully(offset, target));

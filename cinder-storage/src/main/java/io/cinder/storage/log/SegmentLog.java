@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Appends pending segments with group fsync. It belongs to the event loop.
 ///
-/// One write runs at a time, and the appends that arrive meanwhile form the next. Readers use the page cache.
+/// One write runs at a time, and the appends that arrive meanwhile form the next. Records are assembled in a copy of
+/// the file in memory, from which queries and compaction then read the newest segments.
 public final class SegmentLog {
     /// About a second of disk writes. A longer queue means that the disk has stalled, and other replicas should serve.
     private static final long MAX_QUEUED_BYTES =
@@ -37,7 +38,10 @@ public final class SegmentLog {
     private final Consumer<LoggedSegment> onDurable;
     private final LogFilePool pool;
     private final Deque<Append> queue = new ArrayDeque<>();
-    private byte[] contents = new byte[0];
+    private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
+
+    /// The arrays of recycled files. Together with those of `cachedFiles`, they stay within the size of the cache.
+    private final Deque<byte[]> spareContents = new ArrayDeque<>();
 
     private long queuedBytes;
     private boolean writing;
@@ -105,7 +109,10 @@ public final class SegmentLog {
 
     /// Takes back a log file that no checkpoint refers to, and returns false if the caller should delete it.
     public boolean recycleFile(DataFile file) {
-
+        if (cachedFiles.remove(file)) {
+            // An unused file has no reader, so its array can be overwritten. That of an evicted file cannot.
+            spareContents.push(file.removeCachedContents());
+        }
         return pool.offerFile(file);
     }
 
@@ -181,14 +188,19 @@ public final class SegmentLog {
     }
 
     private void activateFile(LogFile logFile) {
-        // A record that exceeds the usual size gets a file to itself.
+        // A record that exceeds the usual size gets a file to itself, which is not cached.
         int sizeBytes = Math.max(
                 config.logFileBytes(), LogFormat.HEADER_BYTES + queue.getFirst().sizeBytes());
-        if (contents.length != sizeBytes) {
-            contents = new byte[sizeBytes];
-        }
+        boolean isCached = sizeBytes == config.logFileBytes();
+        byte[] contents = isCached && !spareContents.isEmpty() ? spareContents.pop() : new byte[sizeBytes];
         activeFile = new ActiveFile(logFile, ByteBuffer.wrap(contents).position(LogFormat.HEADER_BYTES));
-
+        if (isCached) {
+            logFile.file().setCachedContents(contents);
+            cachedFiles.add(logFile.file());
+        }
+        while ((long) cachedFiles.size() * config.logFileBytes() > config.logCacheBytes()) {
+            cachedFiles.removeFirst().removeCachedContents();
+        }
         writeNextBatch();
     }
 
