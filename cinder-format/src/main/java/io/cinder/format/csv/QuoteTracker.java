@@ -25,6 +25,11 @@ final class QuoteTracker implements BoundaryScanner {
     public int findFirstBoundary(byte[] buffer, int start, int end) {
         int boundary = ByteSearch.NOT_FOUND;
         for (int offset = start; offset < end; offset += ByteMasks.BLOCK_BYTES) {
+            if (boundary != ByteSearch.NOT_FOUND || state == QUOTED) {
+                // In a run without quotes, only the last byte affects the state.
+                int nextQuote = ByteSearch.findFirst(buffer, offset, end, syntax.quote());
+                offset = Math.max(offset, (nextQuote == ByteSearch.NOT_FOUND ? end : nextQuote) - 1);
+            }
             long recordEnds = matchRecordEnds(buffer, offset, end);
             if (boundary == ByteSearch.NOT_FOUND && recordEnds != 0) {
                 boundary = offset + Long.numberOfTrailingZeros(recordEnds) + 1;
