@@ -13,8 +13,8 @@ public record FileTaskConfig(int slotCount, int chunkBytes, long bufferBytes) {
     /// Holds a whole split of the default size at the usual compression, which then has one piece per tablet.
     private static final long MAX_BUFFER_BYTES = 32 << 20;
 
-    /// A task needs up to twice its buffer, and all tasks together get about a third of the heap.
-    private static final int BUFFERS_OF_HEAP_PER_SLOT = 6;
+    /// With its workspace, a task needs up to three times its buffer. All tasks together get 30% of the heap.
+    private static final int BUFFERS_OF_HEAP_PER_SLOT = 10;
 
     /// Leaves one worker free for the pieces that other nodes stage and fetch.
     public static FileTaskConfig forMachine(long heapBytes, Workers workers, PipelineConfig pipeline) {

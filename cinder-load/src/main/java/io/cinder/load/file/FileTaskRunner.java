@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
@@ -28,7 +29,7 @@ public final class FileTaskRunner {
 
         RunningTask(long taskId, FileTask task) {
             result = switch (task) {
-                case FileTask.LoadSplit split -> SplitTask.run(node, config, sources, taskId, split, () -> cancelled);
+                case FileTask.LoadSplit split -> SplitTask.run(node, config, workspaces, sources, taskId, split, () -> cancelled);
                 case FileTask.MergeTablets merge -> merger.mergeTablets(merge, () -> cancelled);
             };
         }
@@ -37,6 +38,7 @@ public final class FileTaskRunner {
     private final NodeContext node;
     private final Scheduler scheduler;
     private final FileTaskConfig config;
+    private final WorkspacePool workspaces;
     private final FileSource.Factory sources;
     private final PieceMerger merger;
     private final Counter endedTasks;
@@ -64,6 +66,7 @@ public final class FileTaskRunner {
         this.node = node;
         this.scheduler = node.environment().scheduler();
         this.config = config;
+        this.workspaces = new WorkspacePool(node.environment(), config.chunkBytes());
         this.sources = sources;
         this.merger = merger;
         node.rpc().registerHandler(StartFileTask.class, this::startTask);

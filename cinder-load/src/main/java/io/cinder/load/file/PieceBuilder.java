@@ -31,7 +31,6 @@ final class PieceBuilder {
     private static final int SEGMENT_OVERHEAD_BYTES = 128;
 
     private final long attemptId;
-    private final TaskWorkspace workspace;
     private final TableSchema schema;
     /// By the ID of each bucket's first piece.
     private final LinkedHashMap<PieceId, Queue<ByteBuffer>> segmentsByBucket = new LinkedHashMap<>();
@@ -39,10 +38,9 @@ final class PieceBuilder {
     private final Set<Long> partitionKeys = new TreeSet<>();
     private long bufferedBytes;
 
-    PieceBuilder(long attemptId, TableSchema schema, TaskWorkspace workspace) {
+    PieceBuilder(long attemptId, TableSchema schema) {
         this.attemptId = attemptId;
         this.schema = schema;
-        this.workspace = workspace;
     }
 
     void addSegments(List<EncodedSegment> segments) {
@@ -66,13 +64,13 @@ final class PieceBuilder {
     }
 
     /// Turns about `maxBytes` of the buffered segments into pieces.
-    List<StagePieces.Piece> takePieces(long maxBytes) {
+    List<StagePieces.Piece> takePieces(long maxBytes, TaskWorkspace workspace) {
         List<StagePieces.Piece> pieces = new ArrayList<>();
         long remainingBytes = Math.max(0, bufferedBytes - maxBytes);
         while (bufferedBytes > remainingBytes) {
             Map.Entry<PieceId, Queue<ByteBuffer>> bucket = requireNonNull(segmentsByBucket.firstEntry());
             PieceId id = lastPieceIds.merge(bucket.getKey(), bucket.getKey(), (last, _) -> last.getNext());
-            pieces.add(new StagePieces.Piece(id, mergeSegments(bucket.getValue())));
+            pieces.add(new StagePieces.Piece(id, mergeSegments(bucket.getValue(), workspace)));
             if (bucket.getValue().isEmpty()) {
                 segmentsByBucket.pollFirstEntry();
             }
@@ -80,7 +78,7 @@ final class PieceBuilder {
         return pieces;
     }
 
-    private ByteBuffer mergeSegments(Queue<ByteBuffer> segments) {
+    private ByteBuffer mergeSegments(Queue<ByteBuffer> segments, TaskWorkspace workspace) {
         List<ByteBuffer> inputs = new ArrayList<>();
         int inputBytes = 0;
         while (!segments.isEmpty() && inputs.size() < MAX_FAN_IN && inputBytes < MAX_PIECE_BYTES) {

@@ -48,7 +48,6 @@ final class SplitReader implements AutoCloseable {
 
     private final FileTask.LoadSplit task;
     private final FileSource source;
-    private final TaskWorkspace workspace;
     private int fileIndex;
     private @Nullable ChunkSequence chunks;
     private long startOffset;
@@ -59,10 +58,9 @@ final class SplitReader implements AutoCloseable {
     private @Nullable InputError error;
 
     /// Takes over `source`.
-    SplitReader(FileTask.LoadSplit task, FileSource source, TaskWorkspace workspace) {
+    SplitReader(FileTask.LoadSplit task, FileSource source) {
         this.task = task;
         this.source = source;
-        this.workspace = workspace;
         this.startOffset = Objects.requireNonNullElse(task.recordOffset(), UNKNOWN_OFFSET);
         this.counters = new LoadCounters(0, 0, 0, task.split().getSizeBytes());
     }
@@ -75,7 +73,7 @@ final class SplitReader implements AutoCloseable {
         return error != null;
     }
 
-    List<EncodedSegment> readSegments() {
+    List<EncodedSegment> readSegments(TaskWorkspace workspace) {
         InputFile file = task.split().files().get(fileIndex);
         try {
             ChunkSequence sequence = chunks != null ? chunks : openFile(file);
@@ -91,6 +89,7 @@ final class SplitReader implements AutoCloseable {
             countRows(file, chunk);
             return chunk.segments();
         } catch (CinderException failure) {
+            workspace.preventReuse();
             error = new InputError(file.source().uri(), 0, ": " + failure.getMessage());
             return List.of();
         } catch (IOException failure) {

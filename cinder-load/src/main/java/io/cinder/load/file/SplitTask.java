@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -25,14 +26,16 @@ import java.util.function.BooleanSupplier;
 /// One attempt at a split. It alternates between reading until its buffer is full and staging all of that buffer.
 /// It belongs to the event loop, and runs one worker task at a time.
 final class SplitTask {
-    /// Small enough that other requests on the connection wait only milliseconds.
-    private static final int MESSAGE_BYTES = 4 << 20;
+    /// Small enough that other requests on the connection wait only a millisecond, and that its copies stay in the
+    /// young generation.
+    private static final int MESSAGE_BYTES = 1 << 20;
 
     /// A write may queue behind the holder's own tasks.
     private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(10);
 
     private final NodeContext node;
     private final FileTaskConfig config;
+    private final WorkspacePool workspaces;
     private final long attemptId;
     private final FileTask.LoadSplit task;
     private final BooleanSupplier isCancelled;
@@ -46,23 +49,25 @@ final class SplitTask {
     private SplitTask(
             NodeContext node,
             FileTaskConfig config,
+            WorkspacePool workspaces,
             long attemptId,
             FileTask.LoadSplit task,
             FileSource source,
             BooleanSupplier isCancelled) {
         this.node = node;
         this.config = config;
+        this.workspaces = workspaces;
         this.attemptId = attemptId;
         this.task = task;
         this.isCancelled = isCancelled;
-        var workspace = new TaskWorkspace(config.chunkBytes());
-        this.reader = new SplitReader(task, source, workspace);
-        this.pieces = new PieceBuilder(attemptId, task.table().schema(), workspace);
+        this.reader = new SplitReader(task, source);
+        this.pieces = new PieceBuilder(attemptId, task.table().schema());
     }
 
     static CompletableFuture<FileTaskResult> run(
             NodeContext node,
             FileTaskConfig config,
+            WorkspacePool workspaces,
             FileSource.Factory sources,
             long attemptId,
             FileTask.LoadSplit task,
@@ -73,7 +78,7 @@ final class SplitTask {
                         WorkClass.BULK,
                         () -> new SplitTask(
                                 node,
-                                config,
+config, workspaces,
                                 attemptId,
                                 task,
                                 sources.openSource(task.spec().sourceProperties()),
@@ -85,20 +90,16 @@ final class SplitTask {
     }
 
     private void runNextStep() {
-        Workers workers = node.environment().workers();
         long bufferedBytes = reader.hasFailed() ? 0 : pieces.getBufferedBytes();
         draining = bufferedBytes > 0 && (draining || bufferedBytes >= config.bufferBytes() || !reader.hasRemaining());
         if (isCancelled.getAsBoolean()) {
             result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, "The split is no longer needed"));
         } else if (draining) {
             // The next pieces are merged while the previous ones are in transit.
-            continueAfter(workers.submit(WorkClass.BULK, () -> pieces.takePieces(MESSAGE_BYTES))
+            continueAfter(workspaces.submitTask(WorkClass.BULK, workspace -> pieces.takePieces(MESSAGE_BYTES, workspace))
                     .thenAcceptBoth(staging, (taken, _) -> staging = stagePieces(taken)));
         } else if (reader.hasRemaining()) {
-            continueAfter(workers.submit(WorkClass.BULK, () -> {
-                pieces.addSegments(reader.readSegments());
-                return Empty.INSTANCE;
-            }));
+            continueAfter(readChunk());
         } else {
             Futures.addCallback(
                     staging,
@@ -107,6 +108,13 @@ final class SplitTask {
                             reader.createResult(attemptId, List.copyOf(holders.values()), pieces.getPartitionKeys())),
                     result::completeExceptionally);
         }
+    }
+
+    private CompletableFuture<Empty> readChunk() {
+        return workspaces.submitTask(WorkClass.BULK, workspace -> {
+                pieces.addSegments(reader.readSegments(workspace));
+                return Empty.INSTANCE;
+            });
     }
 
     private void continueAfter(CompletableFuture<?> step) {

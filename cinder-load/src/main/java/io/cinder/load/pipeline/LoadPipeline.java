@@ -102,7 +102,7 @@ public final class LoadPipeline {
         if (options.hasExpressions()) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(
-                    context.submitTask(_ ->
+                    context.workspaces().submitTask(WorkClass.LOAD, _ ->
                             new Target(context.encoders().getEncoder(options, table, currentTime), tally, segments)),
                     context.scheduler(),
                     this::setTarget,
@@ -201,7 +201,7 @@ public final class LoadPipeline {
         long taskIndex = startedTaskCount++;
         Target taskTarget = target;
         CompletableFuture<TaskResult> taskResult =
-                context.submitTask(workspace -> runTask(taskIndex, part, taskTarget, workspace));
+                context.workspaces().submitTask(WorkClass.LOAD, workspace -> runTask(taskIndex, part, taskTarget, workspace));
         tasks.add(new Task(taskIndex, reservedBytes, taskResult));
         Futures.addCallback(taskResult, context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
     }

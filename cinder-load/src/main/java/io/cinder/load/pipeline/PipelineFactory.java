@@ -1,5 +1,6 @@
 package io.cinder.load.pipeline;
 
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.format.InputOptions;
@@ -26,7 +27,7 @@ public final class PipelineFactory {
                 memoryBudget,
                 streamBudget,
                 new EncoderCache(),
-                new ConcurrentLinkedDeque<>());
+                new WorkspacePool(environment, config.chunkBytes()));
         GaugeWithCallback.builder()
                 .name("cinder_load_memory_bytes")
                 .help("The used part of the memory budget of loads")
@@ -48,8 +49,8 @@ public final class PipelineFactory {
     }
 
     /// Runs `task` on a worker, with the scratch memory that pipelines use.
-    public <T> CompletableFuture<T> submitTask(Function<TaskWorkspace, T> task) {
-        return context.submitTask(task);
+    public <T> CompletableFuture<T> submitTask(WorkClass workClass, Function<TaskWorkspace, T> task) {
+        return context.workspaces().submitTask(workClass, task);
     }
 
     public long getUsedMemoryBytes() {

@@ -1,5 +1,6 @@
 package io.cinder.load.pipeline;
 
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
@@ -91,7 +92,7 @@ final class SegmentBuffer {
         List<EncodedSegment> flushed = segments;
         long sizeBytes = bufferedBytes;
         CompletableFuture<List<EncodedSegment>> prepared = !isLast && hasTinySegments()
-                ? context.submitTask(workspace -> mergeSegments(flushed, workspace))
+                ? context.workspaces().submitTask(WorkClass.LOAD, workspace -> mergeSegments(flushed, workspace))
                 : CompletableFuture.completedFuture(flushed);
         segments = new ArrayList<>();
         bufferedBytes = 0;

@@ -38,6 +38,7 @@ public final class TaskWorkspace {
     private byte[] buffer = new byte[0];
     private List<Column> batchColumns = List.of();
     private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
+    private boolean hasUnknownState;
 
     public TaskWorkspace(int chunkBytes) {
         this.chunkBytes = chunkBytes;
@@ -65,6 +66,16 @@ public final class TaskWorkspace {
             throw new UncheckedIOException(failure);
         }
         return ByteBuffer.wrap(output.toByteArray());
+    }
+
+    /// For a task that catches an exception, which may have interrupted the parser or the encoder.
+    public void preventReuse() {
+        hasUnknownState = true;
+    }
+
+    /// One unusually long record should not enlarge the scratch memory of later tasks.
+    boolean isReusable() {
+        return !hasUnknownState && buffer.length <= 4L * chunkBytes;
     }
 
     byte[] getBuffer() {

@@ -109,9 +109,10 @@ class SplitReaderTest {
         var task = new FileTask.LoadSplit(
                 new TransactionId(1), TestRows.TABLE, spec, split, Instant.EPOCH, recordOffset, null);
         List<EncodedSegment> segments = new ArrayList<>();
-        try (var reader = new SplitReader(task, new LocalFileSource(directory), new TaskWorkspace(16))) {
+        var workspace = new TaskWorkspace(16);
+        try (var reader = new SplitReader(task, new LocalFileSource(directory))) {
             while (reader.hasRemaining()) {
-                segments.addAll(reader.readSegments());
+                segments.addAll(reader.readSegments(workspace));
             }
             return new Result(reader.createResult(1, List.of(), List.of()), segments);
         }

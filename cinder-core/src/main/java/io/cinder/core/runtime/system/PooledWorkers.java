@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     private static final int LOG_IO_THREAD_COUNT = 4;
 
     private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+    /// A tenth of the normal scheduling weight. Less would delay safepoints, which wait for preempted threads.
+    private static final int BULK_NICE_INCREMENT = 10;
 
     private final Scheduler scheduler;
     private final int processorCount;
@@ -75,16 +79,27 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private ExecutorService createPool(WorkClass workClass) {
         int threadCount = getParallelism(workClass);
-        String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
         var pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name(namePrefix, 1).factory(),
+                createThreadFactory(workClass),
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
         return pool;
+    }
+
+    private static ThreadFactory createThreadFactory(WorkClass workClass) {
+        String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
+        ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
+        if (workClass != WorkClass.BULK) {
+            return threads;
+        }
+        return worker -> threads.newThread(() -> {
+            ThreadPriority.increaseNiceValue(BULK_NICE_INCREMENT);
+            worker.run();
+        });
     }
 }
