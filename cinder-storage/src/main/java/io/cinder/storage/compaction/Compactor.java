@@ -10,6 +10,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.io.IOException;
@@ -37,8 +38,6 @@ public final class Compactor {
 
     /// A merge of this size takes about 100 ms. Larger ones leave a worker free for the small merges of hot replicas.
     private static final long LARGE_MERGE_BYTES = 16 << 20;
-    /// Fits one block of each of 128 inputs with 190 string bytes per row. A merge holds several copies of its buffer.
-    private static final long MAX_BUFFER_BYTES = 24 << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final LocalStorage storage;
@@ -220,7 +219,7 @@ public final class Compactor {
         List<StoredSegment> outputs = new ArrayList<>();
         long rowCount = 0;
         for (List<SegmentSelection> inputs : merge.policy().partitionInputs(segments)) {
-            rowCount += mergers.mergeSegments(schema, inputs, merge.writer(), MAX_BUFFER_BYTES);
+            rowCount += mergers.mergeSegments(schema, inputs, merge.writer(), SegmentMerger.MAX_BUFFER_BYTES);
             outputs.add(merge.writer().finishSegment());
         }
         return new MergeResult(new Rowset(versions, null, outputs), rowCount);
@@ -242,7 +241,7 @@ public final class Compactor {
 
     private static final class Candidate {
         final Replica replica;
-        /// Its fan-in is lower than the default if the rows are too wide for `MAX_BUFFER_BYTES`.
+        /// Its fan-in is lower than the default if the rows are too wide for `SegmentMerger.MAX_BUFFER_BYTES`.
         CompactionPolicy policy;
         long publishedVersion;
         long lastLoadNanos;

@@ -2,6 +2,7 @@ package io.cinder.storage.segment;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -10,6 +11,7 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 /// the buffer. The rows up to that lowest key are then final, and at most one block per input stays for the next
 /// round. Memory follows the number of inputs and not their size.
 public final class SegmentMerger {
+    /// Fits one block of each of 128 inputs with 190 string bytes per row. A merge holds several copies of its buffer.
+    public static final long MAX_BUFFER_BYTES = 24 << 20;
+
+    /// Covers what a load collects in memory. Strings that compress well decode to many times this size.
+    private static final long MAX_IN_MEMORY_BYTES = 48 << 20;
+
     private final RowSorter sorter = new RowSorter();
     private final ByteWriter encoded = new ByteWriter();
     private final SegmentWriter writer = new SegmentWriter(encoded);
@@ -39,23 +47,51 @@ public final class SegmentMerger {
     public List<SegmentVersion> mergeSegments(
             TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output, long maxBufferBytes)
             throws IOException {
-        return mergeRows(
-                schema,
-                inputs,
-                /* storesVersions= */ true,
-                output,
-                inputs.size() > 2 ? maxBufferBytes : Long.MAX_VALUE);
+        return mergeRows(schema, inputs, /* storesVersions= */ true, output, maxBufferBytes);
     }
 
     /// Writes the rows of load segments as one load segment, and returns their count.
     public long mergeLoadSegments(TableSchema schema, List<? extends SegmentSource> sources, SegmentOutput output)
+            throws IOException {
+        if (sources.stream().mapToLong(SegmentSource::getSizeBytes).sum() > MAX_IN_MEMORY_BYTES) {
+            return mergeUnbound(schema, sources, output, Long.MAX_VALUE);
+        }
+        ByteBuffer merged = mergeInMemory(schema, sources);
+        output.write(merged.duplicate());
+        return Segment.open(SegmentSource.of(merged)).getRowCount();
+    }
+
+    /// Merges each half first if the decoded strings of all sources do not fit the buffer.
+    private ByteBuffer mergeInMemory(TableSchema schema, List<? extends SegmentSource> sources) throws IOException {
+        try {
+            var merged = new ByteWriter();
+            mergeUnbound(
+                    schema,
+                    sources,
+                    bytes -> merged.writeBytes(bytes.array(), bytes.arrayOffset(), bytes.remaining()),
+                    MAX_BUFFER_BYTES);
+            return merged.getContents();
+        } catch (CinderException failure) {
+            if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+            }
+        }
+        List<SegmentSource> halves = new ArrayList<>();
+        for (List<? extends SegmentSource> half : Lists.partition(sources, Math.ceilDiv(sources.size(), 2))) {
+            halves.add(SegmentSource.of(mergeInMemory(schema, half)));
+        }
+        return mergeInMemory(schema, halves);
+    }
+
+    private long mergeUnbound(
+            TableSchema schema, List<? extends SegmentSource> sources, SegmentOutput output, long maxBufferBytes)
             throws IOException {
         // The binding only selects and counts the rows.
         List<SegmentSelection> inputs = sources.stream()
                 .map(source ->
                         new SegmentSelection(Segment.open(source).bindVersion(1, new TransactionId(0)), VersionSet.ALL))
                 .toList();
-        return mergeRows(schema, inputs, /* storesVersions= */ false, output, Long.MAX_VALUE)
+        return mergeRows(schema, inputs, /* storesVersions= */ false, output, maxBufferBytes)
                 .getFirst()
                 .rowCount();
     }
@@ -72,17 +108,18 @@ public final class SegmentMerger {
         if (storesVersions) {
             columns.add(Segment.VERSION_COLUMN);
         }
+        long bufferLimit = inputs.size() > 2 ? maxBufferBytes : Long.MAX_VALUE;
         resetBuffer(columns);
         writer.startSegment();
 
         Queue<MergeInput> unfinished = new PriorityQueue<>(Comparator.comparing(MergeInput::getLastKey, SortKey.ORDER));
         for (SegmentSelection selection : inputs) {
             bufferNextBlock(new MergeInput(schema, columns, selection), unfinished);
-            checkBufferSize(maxBufferBytes);
+            checkBufferSize(bufferLimit);
         }
         long rowCount = 0;
         do {
-            checkBufferSize(maxBufferBytes);
+            checkBufferSize(bufferLimit);
             fillBuffer(unfinished, RowGroup.getMaxRowCount(columns.size()));
             rowCount += writeFinalRows(schema, unfinished.peek());
             flushOutput(output);

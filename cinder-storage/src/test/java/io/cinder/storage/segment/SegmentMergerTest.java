@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -54,6 +56,30 @@ class SegmentMergerTest {
                 .hasSize(2);
         assertThatThrownBy(() -> merger.mergeSegments(schema, inputs, _ -> {}, 1_500))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void mergesLoadSegmentsThatDecodeToMoreThanTheHeap() throws IOException {
+        var key = new Column(0, "id", DataType.BIGINT, false);
+        var schema = new TableSchema(
+                1, List.of(key, new Column(1, "content", DataType.STRING, false)), List.of(0), List.of(0), 1, null);
+        String padding = "x".repeat(DataType.MAX_STRING_BYTES - 1);
+        ColumnBatch batch =
+                RandomTable.createBatch(schema, List.of(List.of(1, "a" + padding), List.of(2, "b" + padding)));
+        int sourceCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / padding.length() / 2 + 1);
+        SegmentSource source =
+                SegmentSource.of(encoder.encodeBatch(schema, batch).getFirst().bytes());
+        var bytes = new ByteArrayOutputStream();
+
+        long rowCount = merger.mergeLoadSegments(
+                schema, Collections.nCopies(sourceCount, source), Channels.newChannel(bytes)::write);
+
+        Segment merged = Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray())));
+        assertThat(rowCount).isEqualTo(2L * sourceCount);
+        assertThat(RandomTable.readRows(merged, List.of(key)))
+                .extracting(List::getFirst)
+                .hasSize(2 * sourceCount)
+                .isSorted();
     }
 
     @Test
