@@ -14,6 +14,8 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.Locale;
@@ -27,6 +29,8 @@ import java.util.stream.IntStream;
 public final class Casts {
     private static final Pattern DATETIME = Pattern.compile(
             "(\\d{4})[-/](\\d\\d?)[-/](\\d\\d?)(?:[ T](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6})0*)?)?)?");
+    private static final Pattern OFFSET_DATETIME =
+            Pattern.compile("(?<local>" + DATETIME.pattern() + ") ?(?<offset>Z|[-+]\\d\\d(?::?\\d\\d)?)");
     private static final int MAX_YEAR = 9999;
 
     /// Covers every double, and keeps text such as 1e999999999 from allocating a huge number.
@@ -83,6 +87,20 @@ public final class Casts {
         BigDecimal exact = parseDecimal(literal);
         boolean fitsDecimal = Math.max(exact.precision(), exact.scale()) <= DataType.MAX_DECIMAL_PRECISION;
         return fitsDecimal && !literal.toLowerCase(Locale.ROOT).contains("e") ? exact : approximate;
+    }
+
+    /// Returns nothing unless `text` is a valid date and time followed by `Z` or a UTC offset.
+    static Optional<OffsetDateTime> parseOffsetDateTime(String text) {
+        Matcher matcher = OFFSET_DATETIME.matcher(text.strip());
+        // After a date alone, as in 2027-01-08-10:30, the suffix could be a time.
+        if (!matcher.matches() || !matcher.group("local").contains(":")) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(parseDateTime(matcher.group("local")).atOffset(ZoneOffset.of(matcher.group("offset"))));
+        } catch (DateTimeException invalid) {
+            return Optional.empty();
+        }
     }
 
     /// Compares two numbers, or two values of one type, in SQL order.

@@ -6,6 +6,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Expression.Call;
 import io.cinder.sql.expression.Expression.Constant;
+import java.time.ZoneId;
 import java.util.List;
 
 /// Inserts the casts that give operands compatible types.
@@ -25,11 +26,27 @@ public final class Coercions {
 
     /// Puts a constant on the right and, where that is exact, gives it the other operand's type. A column then needs
     /// no cast, so that the comparison can prune.
-    static Expression bindComparison(Comparison comparison, Expression left, Expression right) {
-        if (left instanceof Constant && !(right instanceof Constant)) {
-            return createComparison(comparison.swapOperands(), right, left);
+    static Expression bindComparison(Comparison comparison, Expression left, Expression right, ZoneId timeZone) {
+        Expression first = resolveUtcOffset(left, right.type(), timeZone);
+        Expression second = resolveUtcOffset(right, left.type(), timeZone);
+        if (first instanceof Constant && !(second instanceof Constant)) {
+            return createComparison(comparison.swapOperands(), second, first);
         }
-        return createComparison(comparison, left, right);
+        return createComparison(comparison, first, second);
+    }
+
+    /// Converts a string constant with a UTC offset to the local time in `timeZone`, if `otherType` is temporal.
+    private static Expression resolveUtcOffset(Expression operand, DataType otherType, ZoneId timeZone) {
+        if (TypeRules.isTemporal(otherType)
+                && operand instanceof Constant constant
+                && constant.getValue() instanceof String text) {
+            return Casts.parseOffsetDateTime(text)
+                    .map(time -> time.atZoneSameInstant(timeZone).toLocalDateTime())
+                    .flatMap(time -> Casts.convertExactly(time, DataType.DATETIME))
+                    .<Expression>map(time -> Constant.of(time, DataType.DATETIME))
+                    .orElse(operand);
+        }
+        return operand;
     }
 
     private static Expression createComparison(Comparison comparison, Expression first, Expression second) {

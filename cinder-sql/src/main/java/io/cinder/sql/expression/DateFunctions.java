@@ -5,14 +5,18 @@ import static io.cinder.core.schema.DataType.DATE;
 import static io.cinder.core.schema.DataType.DATETIME;
 import static io.cinder.core.schema.DataType.STRING;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
+import java.time.DayOfWeek;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.TextStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalAdjusters;
+import java.time.temporal.WeekFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToIntFunction;
@@ -76,6 +80,10 @@ final class DateFunctions {
         registry.addFunction("year", defineField(LocalDateTime::getYear));
         registry.addFunction("quarter", defineField(time -> time.get(IsoFields.QUARTER_OF_YEAR)));
         registry.addFunction("month", defineField(LocalDateTime::getMonthValue));
+        registry.addFunction(
+                "week",
+                ScalarFunction.of(DataType.INT, List.of(DATETIME, BIGINT), DateFunctions::computeWeek)
+                        .withArgumentCount(1, 2));
         registry.addFunction("weekofyear", defineField(time -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR)));
         registry.addFunction("day dayofmonth", defineField(LocalDateTime::getDayOfMonth));
         registry.addFunction("dayofyear", defineField(LocalDateTime::getDayOfYear));
@@ -100,6 +108,20 @@ final class DateFunctions {
 
     private static ScalarFunction defineField(ToIntFunction<LocalDateTime> field) {
         return ScalarFunction.of(DataType.INT, List.of(DATETIME), row -> (long) field.applyAsInt(row.getDateTime(0)));
+    }
+
+    /// MySQL's mode selects the first day of a week, the first week of a year, and whether earlier days are week 0.
+    private static long computeWeek(Arguments row) {
+        long mode = row.getCount() == 1 ? 0 : row.getLong(1);
+        if (mode < 0 || mode > 7) {
+            throw new CinderException(ErrorCode.INVALID_QUERY, "WEEK requires a mode from 0 to 7, but mode=" + mode);
+        }
+        boolean startsOnMonday = (mode & 1) != 0;
+        boolean hasWeekZero = (mode & 2) == 0;
+        boolean isFirstWeekComplete = startsOnMonday == ((mode & 4) != 0);
+        WeekFields weeks =
+                WeekFields.of(startsOnMonday ? DayOfWeek.MONDAY : DayOfWeek.SUNDAY, isFirstWeekComplete ? 7 : 4);
+        return row.getDateTime(0).get(hasWeekZero ? weeks.weekOfYear() : weeks.weekOfWeekBasedYear());
     }
 
     /// A DATE stays a DATE unless the unit is shorter than a day.

@@ -41,7 +41,8 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime) {
                 Coercions.bindComparison(
                         Comparison.findComparison(call.function()).orElseThrow(),
                         call.getArgument(0, 2),
-                        arguments.get(1));
+                        arguments.get(1),
+                        timeZone);
             case "and", "or", "not" ->
                 new Call(call.function(), castArguments(arguments, DataType.BOOLEAN), DataType.BOOLEAN);
             case "is null", "isnull" -> new Call("is null", List.of(call.getArgument(0, 1)), DataType.BOOLEAN);

@@ -7,6 +7,7 @@ import static io.cinder.core.schema.DataType.STRING;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Utf8;
+import com.google.common.math.LongMath;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
@@ -47,6 +48,8 @@ final class StringFunctions {
             long length = Math.max(0, row.getLong(1));
             return sliceText(row.getString(0), Math.max(0, countCodePoints(row.getString(0)) - length), length);
         });
+        registry.addFunction(
+                "substring_index", STRING, List.of(STRING, STRING, BIGINT), StringFunctions::computeSubstringIndex);
         registry.addFunction("replace", STRING, List.of(STRING, STRING, STRING), StringFunctions::replaceText);
         registry.addFunction(
                 "instr", BIGINT, List.of(STRING, STRING), row -> findPosition(row.getString(0), row.getString(1)));
@@ -123,6 +126,33 @@ final class StringFunctions {
         long position = row.getLong(1);
         long start = position < 0 ? countCodePoints(row.getString(0)) + position : position - 1;
         return sliceText(row.getString(0), start, row.getCount() == 2 ? Long.MAX_VALUE : row.getLong(2));
+    }
+
+    private static String computeSubstringIndex(Arguments row) {
+        String delimiter = row.getString(1);
+        long count = row.getLong(2);
+        if (delimiter.isEmpty() || count == 0) {
+            return "";
+        }
+        return count > 0
+                ? getLeadingFields(row.getString(0), delimiter, count)
+                : getTrailingFields(row.getString(0), delimiter, LongMath.saturatedSubtract(0, count));
+    }
+
+    private static String getLeadingFields(String text, String delimiter, long fieldCount) {
+        int offset = text.indexOf(delimiter);
+        for (long index = 1; index < fieldCount && offset >= 0; index++) {
+            offset = text.indexOf(delimiter, offset + delimiter.length());
+        }
+        return offset < 0 ? text : text.substring(0, offset);
+    }
+
+    private static String getTrailingFields(String text, String delimiter, long fieldCount) {
+        int offset = text.lastIndexOf(delimiter);
+        for (long index = 1; index < fieldCount && offset >= 0; index++) {
+            offset = text.lastIndexOf(delimiter, offset - delimiter.length());
+        }
+        return offset < 0 ? text : text.substring(offset + delimiter.length());
     }
 
     private static String sliceText(String text, long start, long length) {

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +61,19 @@ class ExpressionParserTest {
             CURRENT_TIMESTAMP -> 2027-01-09 05:00:00
             FROM_UNIXTIME(UNIX_TIMESTAMP(time) DIV 300 * 300) -> 2027-01-31 13:05:00
             FROM_UNIXTIME(0, '%H:%i') -> 09:00
+            time = '2027-01-31T13:05:09.000001' -> true
+            time = '2027-01-31T04:05:09.000001Z' -> true
+            '2027-01-30 23:05:09.000001000 -0500' = time -> true
+            time BETWEEN '2027-01-31T09:35:09.000+05:30' AND '2027-01-31T05:06+01' -> true
+            '2027-01-31T04:05:10Z' <= time -> false
+            DATE(time) IN ('2027-01-01T00:00:00Z', '2027-01-30T15:00:00Z') -> true
+            '2027-01-31T01:00:00+01:00' = '2027-01-31T00:00:00Z' -> false
+            WEEK(time) * 100 + EXTRACT(WEEK FROM time) -> 505
+            SUBSTRING_INDEX('a::😀::c', '::', 2) -> a::😀
+            SUBSTRING_INDEX('a::😀::c', '::', -2) -> 😀::c
+            SUBSTRING_INDEX('.a.b', '.', value) -> .a.b
+            SUBSTRING_INDEX('.a.b', '.', -9223372036854775808) -> .a.b
+            LENGTH(SUBSTRING_INDEX(text, '_', 0)) + LENGTH(SUBSTRING_INDEX(text, '', 1)) -> 0
             """)
     void evaluatesMysqlExpression(String expression, String expected) {
         assertThat(evaluateExpression(expression)).isEqualTo(expected);
@@ -71,6 +85,11 @@ class ExpressionParserTest {
             CAST(value * 100 AS TINYINT) -> value=700 is out of range for type=TINYINT
             CAST(text AS INT) -> Cannot convert value='a😀_' to type=INT
             time = '2027-02-30' -> Cannot convert value='2027-02-30'
+            time = '2027-02-30T00:00:00Z' -> Cannot convert value='2027-02-30T00:00:00Z'
+            time = '2027-01-31T00:00:00+25:00' -> Cannot convert value='2027-01-31T00:00:00+25:00'
+            time = '2027-01-31-10:30' -> Cannot convert value='2027-01-31-10:30'
+            time < '9999-12-31T23:00:00Z' -> Cannot convert value='9999-12-31T23:00:00Z'
+            WEEK(time, 8) -> mode=8
             time + INTERVAL 9000 YEAR -> out of range
             time + 1 -> requires numbers
             no_such_function(1) -> Unknown function
@@ -85,6 +104,18 @@ class ExpressionParserTest {
         assertThatThrownBy(() -> evaluateExpression(expression))
                 .isInstanceOf(CinderException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2000-01-01, 0 0 52 52 0 0 52 52",
+        "2008-02-20, 7 8 7 8 8 7 8 7",
+        "2008-12-31, 52 53 52 1 53 52 53 52",
+        "2027-01-31, 5 4 5 4 5 4 5 4"
+    })
+    void numbersWeeksInEachMysqlMode(String date, String expectedWeeks) {
+        assertThat(IntStream.range(0, 8).mapToObj(mode -> evaluateExpression("WEEK('%s', %d)".formatted(date, mode))))
+                .containsExactly(expectedWeeks.split(" "));
     }
 
     private static String evaluateExpression(String text) {
