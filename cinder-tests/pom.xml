@@ -97,6 +97,13 @@
 
   <build>
     <plugins>
+      <!-- Most tests wait for timeouts and restarts, so one JVM per four cores shortens the run. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.25C</forkCount>
+        </configuration>
+      </plugin>
       <!-- The connector tests use the harness. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -10,13 +10,16 @@ import io.cinder.tests.harness.CommandOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// Shows that `cinder verify` detects servers with a deliberate defect.
-@EnabledIfEnvironmentVariable(named = "CI", matches = "true", disabledReason = "Takes minutes; set CI=true to run it")
+@EnabledIfSystemProperty(
+        named = "cinder.longTests",
+        matches = "true",
+        disabledReason = "Takes minutes; needs -Dcinder.longTests")
 class BrokenBuildTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
