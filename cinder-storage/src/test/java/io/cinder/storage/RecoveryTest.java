@@ -59,6 +59,16 @@ class RecoveryTest {
     }
 
     @Test
+    void repairsCorruptIdentityCopyAtEachStart() {
+        cluster.runLoads(3, 100, ALL_NODES);
+        for (String path : List.of("identity", "identity.mirror", "identity")) {
+            assertThat(cluster.getNode(0).getDisk().flipRandomBit(path::equals)).contains(path);
+            cluster.restartNode(0);
+            cluster.assertReadsAreExact(0);
+        }
+    }
+
+    @Test
     void catchesUpFromOldAndEmptyDisks() {
         cluster.runLoads(20, 100, ALL_NODES);
         cluster.waitUntilSettled();

@@ -248,6 +248,18 @@ class RestartTest {
         group.waitUntilCaughtUp(member);
     }
 
+    @Test
+    void repairsCorruptMetadataCopyAtEachStart() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member member = group.listFollowers().getFirst();
+        for (String path : List.of("member-0", "member-1", "member-0")) {
+            assertThat(member.process.getDisk().flipRandomBit(path::equals)).contains(path);
+            member.restart();
+            group.commitEntries(1);
+            group.waitUntilCaughtUp(member);
+        }
+    }
+
     private static void assertUnavailable(Member member, String expectedReason) {
         assertThat(member.log.findUnavailableReason().orElseThrow()).contains(expectedReason);
     }

@@ -73,6 +73,11 @@ public final class SimulatedCoordinator extends SimulatedServer {
     }
 
     @Override
+    String getLostIdentityMessage() {
+        return getIdentityPaths() + " are corrupt";
+    }
+
+    @Override
     void startServices() {
         SimulatedProcess process = getProcess();
         Environment environment = process.getEnvironment();

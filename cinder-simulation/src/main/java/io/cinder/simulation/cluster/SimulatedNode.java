@@ -93,6 +93,11 @@ public final class SimulatedNode extends SimulatedServer {
     }
 
     @Override
+    String getLostIdentityMessage() {
+        return "no intact identity file";
+    }
+
+    @Override
     void startServices() {
         SimulatedProcess process = getProcess();
         Environment environment = process.getEnvironment();

@@ -54,13 +54,16 @@ public abstract sealed class SimulatedServer permits SimulatedCoordinator, Simul
     /// Returns the two copies of the file that tells whose disk this is.
     abstract List<String> getIdentityPaths();
 
+    /// Returns text that occurs only in the error for the loss of both copies.
+    abstract String getLostIdentityMessage();
+
     final void exitWhenTerminated(CompletableFuture<CinderException> termination) {
         Futures.addCallback(termination, process.getEnvironment().scheduler(), this::exitProcess, this::exitProcess);
     }
 
     /// Only the loss of both copies of its identity may end a process. Its operator then empties the disk, as told.
     final void exitProcess(CinderException cause) {
-        if (!flippedPaths.containsAll(getIdentityPaths()) || !cause.getMessage().contains("empty")) {
+        if (!flippedPaths.containsAll(getIdentityPaths()) || !cause.getMessage().contains(getLostIdentityMessage())) {
             throw new AssertionError(
                     "%s exited with code=%s: %s".formatted(this, cause.getCode(), cause.getMessage()), cause);
         }
