@@ -20,6 +20,16 @@ None was a wrong answer. An independent review of these and of two changes to th
 | Disarming crashes before the consensus progress check | As strict: an armed crash is a fault, and progress is promised after faults end |
 | An old instead of an empty disk in the forgotten-acknowledgement test | Right, and it fails if the leader keeps the acknowledgement. With an empty disk the entry was acknowledged in 5 of 6 seeds, because the new incarnation number is not yet above the old one. That is safe, and a second test now checks that the entry survives |
 
+A second independent review checked that simulated operator's step (commit 8ba810f) against the durability and no-gap
+promises. **It is as strict as both demand.** Bit flips reach only the one node and the one coordinator whose disks may
+be emptied at any time anyway, so the wipe adds no second lost disk. No check of answers or progress is relaxed after it,
+and an exit after a flip of only one copy still fails the run. The condition for a permitted exit had two weaknesses:
+
+| Weakness | Change |
+|---|---|
+| It accepted any error with the word "empty", including a coordinator's refusal of another cluster | It now requires the error for a lost identity. The fixed 30 seeds pass |
+| Flips are remembered for the whole run, so a process that never repaired the first copy would be excused after a flip of the second | Unchanged, because an old disk can restore a flipped copy. Two directed tests now alternate flips and restarts; both passed when first run |
+
 A later change made the two-phase client abort by ID, after its own delayed abort by label had hit its next attempt. Review
 rejected it, because some connectors have only labels. The node now drops such a request if its client has disconnected.
 

@@ -24,7 +24,8 @@ export to a peer, would then discard the added column, with no error and the rig
 This came from reading the merger before the feature was written; no run showed it. An ID of at least the schema's next
 ID can only come from a later version, so the merger refuses such an input, and the merge is retried later. A first
 draft of that refusal would have been counted as a disk failure, because storage treated every merge error other than
-corruption as one. A unit test covers the refusal. The cluster simulation does not change schemas.
+corruption as one. A unit test covers the refusal. The cluster simulation did not change schemas then; it
+now adds and drops a column.
 
 ## The reverse hazard
 

@@ -21,7 +21,8 @@ For a range in the middle of a file there were two candidates:
 
 Summaries were chosen, because they keep the job protocol independent of the format. Input without quoting stops at
 its first boundary, so only quoted syntaxes pay the second read. Escapes and multi-byte delimiters have more states,
-and such files are not split.
+and such files are not split. [File loads](file-load-staging.md#split-boundaries) later took the first option, to avoid
+reading 3 TB twice.
 
 ## JSON
 

@@ -18,7 +18,7 @@ without the scan or the socket; 500,000 rows, 5 runs after one warm-up, on a bus
 | MySQL binary | 266 ns | 213-660 |
 
 Encoding alone is therefore within the budget of 1,000 ns, JSON narrowly, and no encoders per vector type were written.
-The rate through a whole cluster has not been measured.
+A whole cluster later disproved that: [results are now written from vectors](query-speed.md#what-only-a-real-cluster-showed).
 
 ## What drivers needed
 

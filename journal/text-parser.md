@@ -74,5 +74,5 @@ About 210 variants of CSV, TSV and JSON samples were pushed to a cluster. Two ki
 
 - A space after each separator stayed in every string. Such input now needs `trim_space`, set to either value. A first
   rule that judged one row refused valid random CSV in the property test, and a second missed files with quoted fields.
-- A line of only separators becomes a row of NULLs and empty strings if the table allows those. That stays, because it
-  is also the only spelling of such a row.
+- A line of only separators became a row of NULLs and empty strings if the table allowed those. That was kept at first,
+  as the only spelling of such a row. With string columns, it is now rejected unless `skip_empty_rows` is set.
