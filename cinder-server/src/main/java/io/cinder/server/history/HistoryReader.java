@@ -1,5 +1,7 @@
 package io.cinder.server.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
 import io.cinder.core.id.DatabaseId;
@@ -51,12 +53,26 @@ final class HistoryReader {
 
     /// Returns at least the entries whose label starts with `labelPrefix`.
     Stream<LoadEntry> streamByLabelPrefix(Predicate<DatabaseId> databaseFilter, String labelPrefix) {
+        return streamFromIndex(databaseFilter, labelPrefix, _ -> true);
+    }
+
+    /// Returns at least the entries with `label`. They precede all longer labels in the index, so a page that ends
+    /// with another label contains all of them.
+    Stream<LoadEntry> streamByLabel(Predicate<DatabaseId> databaseFilter, String label) {
+        return streamFromIndex(databaseFilter, label, label::equals);
+    }
+
+    /// @param mayHaveLaterMatches tests the last label of a full page; if true, the whole history is read instead
+    private Stream<LoadEntry> streamFromIndex(
+            Predicate<DatabaseId> databaseFilter, String labelPrefix, Predicate<String> mayHaveLaterMatches) {
         List<TransactionRecord> matches = new ArrayList<>();
         for (DatabaseId databaseId :
                 databaseNames.keySet().stream().filter(databaseFilter).toList()) {
             var page = callCoordinator(new ListTransactions(databaseId, labelPrefix, ListTransactions.MAX_LIMIT))
                     .transactions();
-            if (page.size() == ListTransactions.MAX_LIMIT) {
+            if (page.size() == ListTransactions.MAX_LIMIT
+                    && mayHaveLaterMatches.test(
+                            requireNonNull(page.getLast().label()).text())) {
                 return streamAll();
             }
             matches.addAll(page);

@@ -67,15 +67,23 @@ public final class LoadHistory implements StatementExecutor<ShowTransactionState
     public StatementResult executeStatement(ShowTransactionStatement statement, StatementContext context) {
         DatabaseId databaseId = context.readDatabase(statement.databaseName()).id();
         var reader = new HistoryReader(node, context.getAccount(), context.getRemainingTime());
-        TransactionId transactionId = statement.transactionId();
-        Stream<LoadEntry> candidates = transactionId == null
-                ? reader.streamByLabelPrefix(databaseId::equals, statement.labelPrefix())
-                : reader.streamById(transactionId);
+        Stream<LoadEntry> candidates = streamCandidates(reader, databaseId, statement);
         return TRANSACTIONS.streamResult(candidates.filter(entry -> {
             context.checkNotCancelled();
             return entry.transaction().databaseId().equals(databaseId)
                     && statement.labelFilter().test(Objects.requireNonNullElse(entry.getLabel(), ""));
         }));
+    }
+
+    private static Stream<LoadEntry> streamCandidates(
+            HistoryReader reader, DatabaseId databaseId, ShowTransactionStatement statement) {
+        TransactionId transactionId = statement.transactionId();
+        if (transactionId != null) {
+            return reader.streamById(transactionId);
+        }
+        return statement.isExactLabel()
+                ? reader.streamByLabel(databaseId::equals, statement.labelPrefix())
+                : reader.streamByLabelPrefix(databaseId::equals, statement.labelPrefix());
     }
 
     private Stream<LoadEntry> streamEntries(QuerySession session, Map<String, Object> equalityFilters) {
@@ -85,7 +93,7 @@ public final class LoadHistory implements StatementExecutor<ShowTransactionState
             return reader.streamById(new TransactionId(transactionId));
         }
         return equalityFilters.get("LABEL") instanceof String label
-                ? reader.streamByLabelPrefix(_ -> true, label)
+                ? reader.streamByLabel(_ -> true, label)
                 : reader.streamAll();
     }
 

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param transactionId null if the statement selects by label
 /// @param labelPrefix every selected label starts with it
+/// @param isExactLabel whether every selected label equals `labelPrefix`
 public record ShowTransactionStatement(
         @Nullable String databaseName,
         @Nullable TransactionId transactionId,
         String labelPrefix,
+        boolean isExactLabel,
         Predicate<String> labelFilter) {
     public static Optional<ShowTransactionStatement> parseStatement(TokenCursor tokens) {
         if (!tokens.accept("SHOW TRANSACTION")) {
@@ -20,12 +22,12 @@ public record ShowTransactionStatement(
         }
         String databaseName = ShowParser.parseDatabaseClause(tokens);
         if (tokens.accept("WHERE ID =")) {
-            return Optional.of(
-                    new ShowTransactionStatement(databaseName, new TransactionId(tokens.parseLong()), "", _ -> true));
+            return Optional.of(new ShowTransactionStatement(
+                    databaseName, new TransactionId(tokens.parseLong()), "", false, _ -> true));
         }
         if (tokens.accept("WHERE LABEL =")) {
             String label = tokens.parseString();
-            return Optional.of(new ShowTransactionStatement(databaseName, null, label, label::equals));
+            return Optional.of(new ShowTransactionStatement(databaseName, null, label, true, label::equals));
         }
         if (!tokens.accept("WHERE LABEL LIKE")) {
             throw tokens.createError("WHERE id =, WHERE label = or WHERE label LIKE");
@@ -35,6 +37,7 @@ public record ShowTransactionStatement(
                 databaseName,
                 null,
                 pattern.split("[%_\\\\]", 2)[0],
+                false,
                 RowFilter.compileLikePattern(pattern, 0).asMatchPredicate()));
     }
 }

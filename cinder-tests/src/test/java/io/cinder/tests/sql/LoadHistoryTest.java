@@ -58,6 +58,18 @@ class LoadHistoryTest {
                         database,
                         "SELECT db_name FROM information_schema.loads WHERE label = 'page-1' AND state = 'VISIBLE'"))
                 .containsExactly(database);
+
+        // This label is a prefix of more labels than one page holds.
+        cluster.getClient().pushBatch(Push.ofText(database, "sales", "page", ""));
+        assertThat(cluster.queryRows(database, "SHOW TRANSACTION WHERE label = 'page'"))
+                .filteredOn(row -> row.contains("VISIBLE"))
+                .singleElement()
+                .asString()
+                .contains("|page|");
+        assertThat(cluster.queryRows(
+                        database,
+                        "SELECT label FROM information_schema.loads WHERE label = 'page' AND state = 'VISIBLE'"))
+                .containsExactly("page");
     }
 
     @Test
