@@ -30,15 +30,57 @@ wrong one is repeated from the known offset, and its errors are ignored until th
 quotes pay, in proportion to the share of their bytes that precede such a break in its field. The same chain turns a
 split's line numbers into the file's.
 
+## Speed beside pushes
+
+`bench --scenario file-load` ran four nodes with 1 GB heaps, three coordinators and the generator on 8 pinned vCPUs of a
+virtual machine whose other cores and disk served other tests. The first run met the targets for a load alone, and missed
+all three beside pushes. Each row is one run. Pushes became faster in other commits meanwhile, so the differences
+between rows are not isolated gains. Latencies are p99 in ms, with the baseline in parentheses.
+
+| Run | GB | MB/s | MB per CPU-second (10 MB pushes) | MB/s beside pushes | Push | Query |
+|---|---|---|---|---|---|---|
+| 1. Start | 4 | 316 | 43.1 (40.3) | 115 | 460 (72) | 563 (68) |
+| 2. Low priority, pooled workspaces, 1 MiB messages, quote skipping, no class unloading; data on tmpfs, with allocation profiling | 4 | 350 | 48.1 (43.3) | 137 | 224 (34) | 424 (67) |
+| 3. As 2, on disk, with two slots in place of three | 4 | 334 | 50.9 (51.2) | Invalid: heap dump | | |
+| 4. Three slots, class unloading, log files of one G1 region | 4 | 365 | 50.8 (53.7) | 182 | 144 (100) | 268 (70) |
+| 5. As 4 | 8 | 366 | 50.1 (35.1) | 189 | 206 (112) | 221 (99) |
+
+The first guess was CPU contention. A profile showed the collector instead: up to 22% of the samples, with full
+collections. A node had 600 MB of live objects.
+
+| Change | Its own evidence | Kept |
+|---|---|---|
+| Free idle workspaces, and reuse those of splits | Eight workspaces remained from an earlier burst of pushes. Live arrays fell from about 560 to 415 MB, in histograms with one split or none running. | Yes |
+| Log files of 8 MiB less 4 KiB | A heap dump showed 16 cached arrays, each 16 bytes larger than a region, so 128 MiB occupied 256. Full collections beside pushes: 13 of 117 to 197 ms in run 2, none in run 4. | Yes |
+| Nice value 10 for bulk threads | Not isolated. Reaching a safepoint took up to 69 ms with it, so higher values were not tried. | Yes |
+| Skip runs without quotes in the quote tracker | The tracker had 3% of the bulk threads' samples, which bounds the gain. | Yes |
+| Staging messages of 1 MiB in place of 4 | Not isolated. An array of 4 MiB is humongous in this heap. | Yes |
+| Two slots | The load used 6.6 cores in place of 7.3, and fell behind pushes (350 MB/s). | No |
+| `-XX:-ClassUnloadingWithConcurrentMark` | Remark pauses fell from 14-41 to 1-4 ms, but metaspace growth then caused full collections. | No |
+
+The heap still stays above G1's marking threshold: the two caches take a quarter of it, and six mergers about a sixth.
+Marking therefore runs continuously, and pauses of up to 93 ms remain. The largest CPU cost is that all three replicas
+merge the same pieces, at a third to a half of the bulk threads' time. Merging once and copying the result was not tried.
+
 ## 3 TB on 240 nodes: an extrapolation
 
-These are calculated, not measured, for 256 tablets and an encoded size of 0.157 of the input.
+This scales run 5: 91 MB/s per node alone and 47 MB/s beside pushes, with three slots and two vCPUs per node. That run has
+the same 256 tablets, and nearly the same split and piece sizes. It assumes an encoded size of 0.157 of the input, equal
+tablets, and that merging took half of the measured time. At 3 TB, merging takes 3.75 times as long per byte: it needs a
+second pass, and a node with 4 of the 768 replicas needs two rounds of its slots where the mean is 1.07.
 
 | Quantity | Value |
 |---|---|
-| Splits of 128 MiB, each one log command | 22,400, or 93 per node |
+| Time alone, for 12.5 GB per node | 5.4 minutes: 68 s of splits and 256 s of merges |
+| Time beside pushes at the measured rate per node | 10.5 minutes |
+| The same, if failures repeat the whole merge step | 19 minutes; the target is 30 |
+| CPU time | 60,000 CPU-seconds, plus up to half for the second pass |
+| Splits of 128 MiB, each one log command | 22,400, at up to 330 a second |
+| Coordinator polls | Two a second for each of 720 tasks: 1,440 a second |
 | Pieces | 5.7 million of 82 KB; each node holds 48,000 and fetches 72,000 |
-| Merged segments per replica | 175 of 10 MB, merged again to 16 |
-| Coordinator traffic | Two polls a second per running task: 2,400 a second at five tasks per node |
+| Segments | 175 of 10 MB per replica, merged again to 16: 12,288 in all |
 | Commit entry | 256 manifests and 240 acknowledgements |
-| Input per node | 12.5 GB, so the 30-minute target needs 7 MB/s per node |
+
+The measurement read its input from memory and used loopback. The split times need 23 to 44 GB/s from the source, which is
+the likely limit: at 5 GB/s, splits take 10 minutes and the worst case above 27. One thread merges each replica, so a
+tablet of over twice the mean size extends the merge step in proportion.

@@ -43,6 +43,21 @@ again. The test replaces a partition's segment file with that of another topic.
 With the comparison of start offsets removed, seeds 4 and 6 of the first 7 of `RoutineLoadSimulationTest` fail, so the
 simulation does reach the case of an overtaken task.
 
-The only benchmark run so far was a functional check: 1 s phases, no warm-up, and a load average of 20 on 8 cores. It
-gave an append-to-visible p99 of 836 ms, and consumption resumed 2.7 s after a node was killed. Its CPU and push
-figures measure only JIT compilation, so the two backlog targets are still unmeasured.
+## Backlogs beside pushes
+
+`bench --scenario kafka` ran on 8 pinned vCPUs of a virtual machine whose other cores and disk served other tests. Every
+run met every target except that push p99 may at most double during a drain. Other commits changed between the runs.
+
+| Encoding of full batches | Append to visible, p99 | Resume | MB per CPU-second (pushes) | Push p99 alone, during the drain |
+|---|---|---|---|---|
+| On the threads of pushes | 325 ms | 2.3 s | 31.5 (34.8) | 29.4, 66.2 ms |
+| On low-priority threads | 666 ms | 2.9 s | 39.4 (45.2) | 23.1, 46.9 ms |
+| The same | 333 ms | 2.7 s | 42.3 (43.0) | 20.6, 55.8 ms |
+| The same | 389 ms | 2.8 s | 37.2 (42.6) | 19.2, 70.8 ms |
+
+The guess that encoding takes CPU time from pushes was not supported: a drain uses about 3 of the 8 cores, and the low
+priority shows no gain. It also made batches queue behind file loads. Commit 448f2d7 added it, and the commit "Encode
+Kafka backlogs on the threads of pushes again" removed it.
+
+A drain lasts about 2.5 s, so its p99 is the slowest of about 50 pushes. In the third run, one 22 ms collection pause fell
+within the drain, and that alone exceeds the allowance. Smaller batches and the shared fsync were not investigated.

@@ -1,11 +1,11 @@
 package io.cinder.load.file;
 
-import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult;
 import io.cinder.protocol.fileload.PollFileTask;
@@ -29,7 +29,8 @@ public final class FileTaskRunner {
 
         RunningTask(long taskId, FileTask task) {
             result = switch (task) {
-                case FileTask.LoadSplit split -> SplitTask.run(node, config, workspaces, sources, taskId, split, () -> cancelled);
+                case FileTask.LoadSplit split ->
+                    SplitTask.run(node, config, workspaces, sources, taskId, split, () -> cancelled);
                 case FileTask.MergeTablets merge -> merger.mergeTablets(merge, () -> cancelled);
             };
         }

@@ -1,13 +1,11 @@
 package io.cinder.load.file;
 
-import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
-import io.cinder.core.runtime.Workers;
-import io.cinder.load.pipeline.TaskWorkspace;
+import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult;
 import io.cinder.protocol.fileload.StagePieces;
@@ -78,7 +76,8 @@ final class SplitTask {
                         WorkClass.BULK,
                         () -> new SplitTask(
                                 node,
-config, workspaces,
+                                config,
+                                workspaces,
                                 attemptId,
                                 task,
                                 sources.openSource(task.spec().sourceProperties()),
@@ -96,7 +95,8 @@ config, workspaces,
             result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, "The split is no longer needed"));
         } else if (draining) {
             // The next pieces are merged while the previous ones are in transit.
-            continueAfter(workspaces.submitTask(WorkClass.BULK, workspace -> pieces.takePieces(MESSAGE_BYTES, workspace))
+            continueAfter(workspaces
+                    .submitTask(WorkClass.BULK, workspace -> pieces.takePieces(MESSAGE_BYTES, workspace))
                     .thenAcceptBoth(staging, (taken, _) -> staging = stagePieces(taken)));
         } else if (reader.hasRemaining()) {
             continueAfter(readChunk());
@@ -112,9 +112,9 @@ config, workspaces,
 
     private CompletableFuture<Empty> readChunk() {
         return workspaces.submitTask(WorkClass.BULK, workspace -> {
-                pieces.addSegments(reader.readSegments(workspace));
-                return Empty.INSTANCE;
-            });
+            pieces.addSegments(reader.readSegments(workspace));
+            return Empty.INSTANCE;
+        });
     }
 
     private void continueAfter(CompletableFuture<?> step) {

@@ -102,8 +102,13 @@ public final class LoadPipeline {
         if (options.hasExpressions()) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(
-                    context.workspaces().submitTask(WorkClass.LOAD, _ ->
-                            new Target(context.encoders().getEncoder(options, table, currentTime), tally, segments)),
+                    context.workspaces()
+                            .submitTask(
+                                    WorkClass.LOAD,
+                                    _ -> new Target(
+                                            context.encoders().getEncoder(options, table, currentTime),
+                                            tally,
+                                            segments)),
                     context.scheduler(),
                     this::setTarget,
                     this::cancel);
@@ -200,8 +205,8 @@ public final class LoadPipeline {
     private void submitTask(InputPart part, long reservedBytes) {
         long taskIndex = startedTaskCount++;
         Target taskTarget = target;
-        CompletableFuture<TaskResult> taskResult =
-                context.workspaces().submitTask(WorkClass.LOAD, workspace -> runTask(taskIndex, part, taskTarget, workspace));
+        CompletableFuture<TaskResult> taskResult = context.workspaces()
+                .submitTask(WorkClass.LOAD, workspace -> runTask(taskIndex, part, taskTarget, workspace));
         tasks.add(new Task(taskIndex, reservedBytes, taskResult));
         Futures.addCallback(taskResult, context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
     }

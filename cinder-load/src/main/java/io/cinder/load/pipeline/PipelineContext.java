@@ -2,13 +2,9 @@ package io.cinder.load.pipeline;
 
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Scheduler;
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
 import java.io.IOException;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /// What the pipelines of one node share.
 record PipelineContext(

@@ -1,13 +1,12 @@
 package io.cinder.load.pipeline;
 
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.format.InputOptions;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -49,8 +48,8 @@ public final class PipelineFactory {
     }
 
     /// Runs `task` on a worker, with the scratch memory that pipelines use.
-    public <T> CompletableFuture<T> submitTask(WorkClass workClass, Function<TaskWorkspace, T> task) {
-        return context.workspaces().submitTask(workClass, task);
+    public <T> CompletableFuture<T> submitTask(Function<TaskWorkspace, T> task) {
+        return context.workspaces().submitTask(WorkClass.LOAD, task);
     }
 
     public long getUsedMemoryBytes() {

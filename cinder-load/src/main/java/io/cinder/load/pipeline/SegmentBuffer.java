@@ -1,8 +1,8 @@
 package io.cinder.load.pipeline;
 
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;

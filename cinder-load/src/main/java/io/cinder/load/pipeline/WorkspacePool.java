@@ -1,14 +1,14 @@
 package io.cinder.load.pipeline;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.time.Duration;
 import io.cinder.core.runtime.Environment;
-import java.util.function.Function;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 
 /// Runs tasks on workers with reused [TaskWorkspace]s. It belongs to the event loop.
 ///

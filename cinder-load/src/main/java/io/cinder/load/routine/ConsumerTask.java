@@ -1,6 +1,5 @@
 package io.cinder.load.routine;
 
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
@@ -115,8 +114,6 @@ final class ConsumerTask {
         return granted.thenCompose(_ -> log.fetchBatch(start, maxBytes))
                 .thenCompose(batch -> batch.hasProgress()
                         ? context.encodeEvents(
- // A full batch indicates a backlog, which must not delay pushes.
- batch.getMemoryBytes() >= maxBytes ? WorkClass.BULK : WorkClass.LOAD,
                                         batch,
                                         binding.mapping(),
                                         job.spec().errorTolerance().allowsSkipping())

@@ -63,9 +63,9 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
     }
 
     CompletableFuture<EventEncoder.Result> encodeEvents(
-            WorkClass workClass, EventBatch batch, Supplier<RowMapping> mapping, boolean allowsSkipping) {
+            EventBatch batch, Supplier<RowMapping> mapping, boolean allowsSkipping) {
         return loader.pipelines()
-                .submitTask(workClass,
+                .submitTask(
                         workspace -> new EventEncoder(workspace).encodeEvents(batch, mapping.get(), allowsSkipping));
     }
 

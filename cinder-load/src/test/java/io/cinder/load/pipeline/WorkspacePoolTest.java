@@ -1,14 +1,16 @@
 package io.cinder.load.pipeline;
 
-import java.time.Duration;
-import io.cinder.testkit.Simulation;
-import org.junit.jupiter.api.Test;
-import io.cinder.core.runtime.WorkClass;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class WorkspacePoolTest {
     private final Simulation simulation = new Simulation(7);
-    private final WorkspacePool pool = new WorkspacePool(simulation.addProcess("node").getEnvironment(), 64);
+    private final WorkspacePool pool =
+            new WorkspacePool(simulation.addProcess("node").getEnvironment(), 64);
 
     @Test
     void reusesWorkspaceWhileTasksAreFrequent() {
