@@ -1,33 +1,137 @@
-# First runs of the scale benchmarks
+# Scale
 
-These runs checked that the scenarios work. They shared 8 cores with other work, at load averages of 15 to 50, so their
-times are not results.
+All runs shared one virtual machine (32 vCPUs of an AMD EPYC, 62 GB, one disk with at most 18 GB free) with other load
+tests, each pinned to its own cores. Every figure is one run. Tail latencies are noisy: one unchanged cluster gave a
+commit p99 of 51 ms, and of 152 ms under a minute later. Coordinators are always real processes. Nodes are simulated
+(real sockets and protocol, no storage) in the first two sections, and real processes in the others.
 
-## Control plane: real coordinators, lightweight nodes
+## 1,000 simulated nodes and a million replicas
 
-| Run | Outcome |
-|---|---|
-| 1,000 nodes, 1 million replicas | Still creating partitions after 200 s. That was 28 to 40% of the coordinators' CPU samples, about half of it in placement, which ranks all nodes for each partition |
-| 1,000 nodes, 100,000 replicas, design rate | The leader changed 3 times in 6 s with no injected fault, and then refused a request as overload. The generator treated that as fatal; it now retries |
-| 240 nodes, 60,000 replicas, 200 loads/s | Stopped after 170 s, during or after the saturation phase. Event loop samples: applying entries 29%, socket writes 14%, polls 8%; the rebalancer and the binding release 1% each |
-| 3 nodes, 100,000 labels | 3,190 loads/s at saturation, with one election; failover in 771 and 972 ms; an empty coordinator rejoined under load in 20 s; all sampled labels deduplicated |
+`cinder bench control-plane --duration 30`. Three coordinators and the generator share the cores.
 
-Elections without a fault are an open problem. The suspected cause is that Raft heartbeats share the event loop with all
-nodes' sockets, so one iteration of a starved loop can exceed the 600 ms timeout. That was not confirmed.
+| Build | Cores | Elections under load, no fault | Load p50 / p99, ms | Failover, ms | Saturation, loads/s |
+|---|---|---|---|---|---|
+| Initial | 4 | At least 3 | 16 / 91 | 959 | 960 |
+| Changes 1 to 3, and fewer probes of the leader | 4 | 0 | 21 / 306 | 1,656 | 966 |
+| Changes 1 to 4 | 4 | 0 | 8 / 63 | 932 | 2,013 |
+| The same | 4 | 0 | 14 / 52 | 1,268 | 1,533 |
+| The same | 8 | 0 | 11 / 44 | 907 | 1,975 |
 
-## Publish rounds
+No failover made a node read its assignments again or change its state. The second run overlapped with the start of 80
+JVMs on the same disk, and with a profiler.
 
-At 667 loads a second on 96 replicas each, every one of 1,000 nodes has an event each 16 ms. With a fixed 10 ms delay
-between rounds, that gives about 40,000 polls a second. The delay is now 0.25 ms per node, and at least 10 ms, which caps
-them at 4,000. A waiting read skips it. This follows from the calculation; its gain was not measured.
+### 1. Elections without a fault
 
-## Small footprint
+The leader changed three times in 5 s as load reached the cold JVMs. The candidates were a long task, a collection pause
+and a long queue. Pauses were at most 90 ms. In the second before each of two elections, the leader's event loop was never
+idle, and 62 to 67% of its samples were ordinary handlers called from socket reads. So it was the queue: Netty reads all
+ready sockets before it runs the heartbeat timer or a flush.
 
-The profile combines a 128 MiB heap, the serial collector, one reported processor, no optimizing compiler, a lazily loaded
-SQL planner and a shared class archive. Six such nodes and three coordinators had 2.1 GB of peak resident memory in all,
-with shared pages counted in each. The parts were not measured separately.
+Raft messages now have their own connection and are handled at once. Other control frames wait in `ReceiveQueue`, which
+returns to the sockets and timers every 2 ms. Seven later runs had no election under load, saturation included. The
+600 ms timeout is unchanged: with real nodes, commits resumed 743 ms after SIGKILL of the leader, and 674 ms after SIGSTOP.
 
-## Many replicas
+Two cases remain, which a queue cannot help:
 
-On 3 nodes, 22,500 replicas with data changed the open files from 616 to 631, and idle CPU did not rise. After a kill,
-every replica was read within 5.1 s of the restart.
+- With 85 cold JVMs on 8 cores and about 400 MB/s written to the disk, five coordinators went through 16 terms in 10 s.
+  The likely cause is the log's fsync, which blocks the event loop. With 80 and 240 nodes on tmpfs, every change of leader
+  under load followed an injected fault.
+- A restart of all coordinators with 10 million labels, on a build before this change, took four terms in 4 s. The
+  likely cause is that the whole log is replayed in one task.
+
+### 2. Publish feed
+
+The feed kept five objects per replica of each commit, and each young collection copied them. It also held only 3 s of
+events at the design rate. `PackedCommit` stores a commit once, in two arrays. Young pauses fell from 44-53 ms to
+11-19 ms on followers, and from 22-38 ms to 8-16 ms on the leader. By calculation, the same memory now holds 18 s.
+
+### 3. Placement
+
+Sorting all nodes for each new partition was 25% of a coordinator's event loop samples, and 54% of partition creation.
+A heap orders only the nodes that are used. Creating a million replicas took over 49 s before, partly under a profiler,
+and about 30 s after.
+
+### 4. Resends and probes
+
+I expected changes 1 to 3 to raise the saturation rate, and they did not. At saturation a request waits for seconds. The
+client sent it again after 0.5 s and 1.5 s, and each node probed the followers ten times a second. Now the resend delay
+is twice the recent peak latency, and followers are probed only when the leader has been silent for 600 ms, before which
+none can have replaced it. Saturation rose from 966 to 1,533-2,013 loads/s. The two rules were not measured separately.
+
+### What did not help
+
+- **Flushing Raft messages at once**, so that a follower's acknowledgement leaves before it applies entries, together
+  with a cheaper lag calculation. Side by side, saturation was 1,567 against 1,533 loads/s, and p99 92 against 52 ms. Dropped.
+- **The poll delay of 0.25 ms per node** gains less than its calculation suggested. Without it, at the 50 ms minimum, the
+  leader's CPU use stayed at 0.70 cores. The nodes' rose from 0.77 to 1.12 cores, and p50 from 16 to 23 ms. Followers
+  were not measured. It stays.
+
+### What limits it now
+
+Eight cores saturate no later than four, because one event loop does the leader's work. At the design rate its CPU time
+is 25% applying entries, 23% socket writes, 15% handling requests and 7% periodic tasks. Saturation was not profiled.
+Tasks over 12 ms, traced with 100,000 replicas, were mostly fsyncs on the shared disk (up to 35 ms), young collections
+(up to 28 ms) and RocksDB checkpoints (38-50 ms).
+
+## Labels: 10 million, not 100 million
+
+Three simulated nodes committed 10 million labels in 20 minutes, about 8,400 a second, with no election. This used a
+build before the changes above, a 1 GB heap and a real disk. The leader's event loop was idle for 36% of the time, and in
+RocksDB reads for 27%.
+
+The run lost its report at the last restart, because its build directory had been deleted. A modified benchmark then
+reopened the data, and ran beside an empty cluster of the same build:
+
+| | No labels | 10 million |
+|---|---|---|
+| Load p50, ms | 4.3 | 5.5 |
+| Load p99, two phases, ms | 51, 152 | 39, 67 |
+| Failover, twice, ms | 833, 929 | 813, 803 |
+| An empty coordinator catches up under load, s | 8 | 30 |
+| Checkpoint, with the transaction history | | 1.0 GB |
+
+All 1,003 sampled old labels were still committed; their transaction IDs were lost with the first report, and were not
+compared. The p99 figures show only that noise exceeds any effect. By extrapolation, 100 million need 3.3 hours and 10 GB
+per coordinator, which the disk did not have. Their latency is unknown.
+
+## Replicas and maintenance, with real nodes
+
+[Deployment](../docs/deployment.md#measured-capacity) has the figures. Two need a comment:
+
+- In `many-replicas`, the empty cluster's p99 (199 ms) was above the full one's (44 ms), so the baseline was disturbed and
+  the ratio says little.
+- A rolling restart raised push p99 from 26 ms to 1.4 s. The cause was not investigated.
+
+## The user's day, with real nodes
+
+Twenty minutes are 50 GB of input, and by estimate 28 GB stored, plus 24 MB of preallocated logs per node. That fit neither
+the disk nor the memory beside the JVMs. So the runs are shorter, and on tmpfs, where fsync costs nothing.
+
+| Nodes, heap | Cores | Pushes/s | Duration | Faults | Push p50 / p99, ms | Worst fault window p99, ms | Violations |
+|---|---|---|---|---|---|---|---|
+| 80, 128 MB (20,000 replicas) | 8 | 10 | 90 s | 2 | 652 / 4,382 | 3,076 | 0 |
+| 24, 384 MB | 12 | 67 | 200 s | 10 | 168 / 1,343 | 2,280 | 0 |
+| 80, 320 MB | 20 | 67 | 170 s | 5 | 233 / 1,322 | 1,508 | 0 |
+| 240, 128 MB | 32 | 67 | About 1 min | 1 | No report | | Not checked |
+
+Every run saturated its cores, and query p99 was the 2 s timeout. The verifier's own pushes and readers come on top of the
+measured traffic. A profile of 12 of 80 nodes was flat: half of the time on the event loop, and no method above 5%. Each
+push reaches up to 96 JVMs that have no optimizing compiler. Recovery from one fault took up to about a minute.
+
+**240 nodes did not fit.** They started in 75 s on 16 cores, and idled at 23 GB and about 3 cores. Under load, the
+machine used 57 GB beside the data, and the run was stopped with 1 GB left. It found three more problems, none fixed:
+
+- A node with a 128 MB heap exited with `OutOfMemoryError` while it coordinated the query for the largest store.
+- A node's first HTTP request took 2 s with 30 running in parallel, probably for PBKDF2 without the optimizing compiler.
+  The benchmark reads metrics from one node at a time, and spent three minutes on its first pass.
+- The class archive is not created if the class path contains a directory. Only the nodes' logs say so.
+
+## Questions that need several machines
+
+None has been answered.
+
+1. Does push throughput grow with machines, by at least 80% of linear?
+2. What is the day's p99 on 240 nodes for 20 minutes, when each node has its own cores, memory and fsync?
+3. Does the 600 ms election timeout hold with real network delay, and with a disk per coordinator?
+4. What do real partitions and power loss do? Only the simulation covers them.
+5. How long does rebuilding a rack take when the network limits it, and what does it cost the pushes?
