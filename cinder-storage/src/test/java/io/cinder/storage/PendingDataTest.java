@@ -49,6 +49,21 @@ class PendingDataTest {
     }
 
     @Test
+    void pullsPartWhileFetchesOfOtherPartsWaitForPausedPeer() {
+        cluster.prepareLoad(load, 0);
+        cluster.getNode(1).pause();
+        for (int index = 0; index < StorageCluster.SMALL_CONFIG.repair().maxConcurrentCount(); index++) {
+            var unavailable = cluster.beginLoad(cluster.getTabletIds(), 1, 1);
+            var _ = cluster.sendPrepare(2, unavailable.createLastPrepare(List.of()));
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+
+        Prepare.Response response = simulation.await(cluster.sendPrepare(2, load.createLastPrepare(List.of())));
+
+        assertThat(response.confirmedTablets()).hasSize(1);
+    }
+
+    @Test
     void holdsRowsOnceWhenPrepareIsRepeatedBeforeAndAfterPublish() {
         cluster.prepareLoad(load, 0, 0, 1);
         cluster.commitLoad(load);

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.replica.FetchPendingSegments;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.storage.replica.LocalStorage;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -19,6 +21,10 @@ import java.util.concurrent.CompletableFuture;
 
 /// Completes a pending part with segments that only its peers received. It belongs to the event loop.
 public final class PendingSegmentFetcher {
+    /// A fetch of a part that no responsive peer holds waits for the silent ones. After this time it no longer counts
+    /// toward the concurrency limit, so that it does not delay the parts of other loads.
+    private static final Duration SLOT_TIMEOUT = Duration.ofSeconds(1);
+
     private final LocalStorage storage;
     private final PeerClient peers;
     private final int maxConcurrentCount;
@@ -41,11 +47,7 @@ public final class PendingSegmentFetcher {
         }
         var result = new CompletableFuture<Void>();
         fetches.put(part, result);
-        queuedFetches.add(() -> Futures.addCallback(
-                fetchMissingSegments(part, confirmation),
-                storage.getScheduler(),
-                _ -> finishFetch(part).complete(null),
-                failure -> finishFetch(part).completeExceptionally(failure)));
+        queuedFetches.add(() -> runFetch(part, confirmation));
         startQueuedFetch();
         return result;
     }
@@ -57,10 +59,22 @@ public final class PendingSegmentFetcher {
         }
     }
 
-    private CompletableFuture<Void> finishFetch(PartId part) {
+    private void runFetch(PartId part, Prepare.Confirmation confirmation) {
+        var slotRelease = new CompletableFuture<Void>();
+        Futures.addCallback(slotRelease, storage.getScheduler(), _ -> releaseSlot(), _ -> releaseSlot());
+        Cancellable timer = storage.getScheduler().schedule(SLOT_TIMEOUT, () -> slotRelease.complete(null));
+        CompletableFuture<Void> result = requireNonNull(fetches.get(part));
+        CompletableFuture<Void> fetch = fetchMissingSegments(part, confirmation).whenComplete((_, _) -> {
+            timer.cancel();
+            fetches.remove(part);
+            slotRelease.complete(null);
+        });
+        Futures.addCallback(fetch, storage.getScheduler(), result::complete, result::completeExceptionally);
+    }
+
+    private void releaseSlot() {
         runningCount--;
         startQueuedFetch();
-        return requireNonNull(fetches.remove(part));
     }
 
     private CompletableFuture<Void> fetchMissingSegments(PartId part, Prepare.Confirmation confirmation) {
