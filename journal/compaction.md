@@ -37,8 +37,8 @@ Commit 4e17e6b merges on every replica. In commit 0281aee, one replica merges an
 
 One run of each on real processes (`cinder bench --total-size 300MB --warmup 5s`, 4 nodes) used 5.3 s and 3.6 s of CPU in
 the background threads, which merge, copy and write checkpoints. The totals, 58.1 s and 59.8 s, do not resolve the
-difference: the machine had a load average above 30, and JIT compilation dominated. The gain in total CPU is therefore
-not yet measured.
+difference: the machine had a load average above 30, and JIT compilation dominated. [cluster-cpu.md](cluster-cpu.md) has the
+gain in total CPU.
 
 One replica was chosen for the reduction in rows. Its costs are two network copies of each merged segment, and hidden
 rows: a peer that has merged by itself keeps the overlapping rows of a fetched segment until its next merge. Stored

@@ -1,0 +1,59 @@
+# CPU time of a whole cluster
+
+## Distance to the roofline
+
+CPU-seconds for 960 MB in 1 MB batches, in one profiled run after the changes to inlining and the heap. The estimates
+apply the prototype's single-thread rates to the same bytes.
+
+| Stage | Estimate | Measured | Largest parts |
+|---|---|---|---|
+| HTTP | 0.4 | 0.9 | Netty, socket reads |
+| Parse, sort, encode | 1.2 | 3.9 | Numbers 14%, string interning 13%, chunk writer 11% |
+| Replicate and publish (node event loops) | 0.3 | 3.4 | System calls 29%, record codec 11% |
+| Log write and fsync | 1.0 | 1.1 | |
+| Raft and state machine | None | 3.0 | Record codec 19%, RocksDB 12% |
+| Compaction | 1.4 | 2.9 | Chunk writer 14%, radix sort 12% |
+| C2 | None | 2.0 | |
+
+The profile is flat. The estimate of 130 to 260 MB per CPU-second left out the protocol's cost per tablet and per
+message, and came from one thread that had its caches to itself. The best side-by-side run, just before 5b61bcb and on a
+quiet host, gave 58.5 against ClickHouse's 14.1 at 1 MB, and 78.8 against 24.0 at 10 MB. The final runs were worse.
+
+## Changes
+
+Single runs, each beside its control unless stated. [jvm-settings.md](jvm-settings.md) has the JVM flags.
+
+| Change | Result | Kept |
+|---|---|---|
+| Raft entries up to 5 ms apart under concurrency, and publish polls every 100 ms instead of 10 | 40.4 to 42.6 MB per CPU-second | Yes, polling at 50 ms |
+| One composed method handle per record | 4 KB pushes: 2,535 to 2,624 a second, and 3,715 to 4,523; no gain at 1 MB | Yes |
+| Reused log arrays, queued merge fetches, staggered merges, sorted store writes, a memtable filter | Not measured separately | Yes |
+| Peers merge from 116 segments, and pacing starts at 120 | Two tests failed: 50 concurrent loads did not all commit, and pacing halved the rate | No |
+
+## Collapse after a cold start
+
+At 67 pushes and 100 queries a second, a cold cluster built a backlog and had not recovered after 150 s. The first guess
+was the queries. But fewer tasks per scan, and nice values of 4 and 10 for their threads, changed nothing: four of four
+clusters were still stuck after 60 s. By thread, the time went to the nodes' event loops and the collector.
+
+The explanation, from the code: pacing reacts to published segments, so a whole backlog passes it at once. Replicas then
+refuse prepares, and each load resends its segments every 100 ms. With at most 32 rounds per loader and table, and the
+compaction debt computed in constant time, four of four clusters had drained and settled after 38 to 44 s.
+
+Warm, the same workload had a push p99 of 33 ms in its best run, and 73 to 325 ms in others. One run with a node kill,
+before this fix, had 43 ms while the node was down and 113 ms after its restart, with a query p99 of 377 ms.
+
+## Trade-offs
+
+Each alternative was timed through a temporary switch in the same build. The commits hold the designs.
+
+| Choice | Chosen | Alternative | Commits |
+|---|---|---|---|
+| Merge once and ship, or on every replica: MB per CPU-second | 40.4, 40.4 | 33.8, 33.7 | 4e17e6b, replaced by 0281aee |
+| Merge from memory, or from the page cache: the same | 40.4, 40.4 | 43.3, 39.3 | 6281f21, reverted by e0ee7a9 |
+| The same: background CPU-seconds under 4 KB pushes | 3.5, 5.1 | 4.4, 6.6 | |
+| The same: push and query p99 ms, open loop | 33 and 32 | 39 and 51 | |
+| Race a complete 50 MB original, or wait: retry ms | 198, 142, 123 | 116, 195, 190 | 495a11b, reverted by 0821e00 |
+
+Memory wins only for tiny segments. Racing and waiting were equally fast against a healthy original, and their CPU
+time was not compared. Racing stays because a retry then does not depend on a slow loader.
