@@ -61,11 +61,35 @@ started, and each replica returned all 392 acknowledged rows. Merges within a lo
 were 200 and no replica lagged. Reads of every replica number were right from about 15 s on. That run did not record
 which condition failed. Three repetitions took 10 to 30 s.
 
-These are errors, although a dashboard author may expect them: a DATETIME literal that ends in `Z`, `WEEK`,
-`STR_TO_DATE`, `SUBSTRING_INDEX`, `GROUP_CONCAT`, `APPROX_COUNT_DISTINCT`, `PERCENTILE_APPROX` and `NTILE`.
+These were errors, although a dashboard author may expect them: a DATETIME literal that ends in `Z`, `WEEK`,
+`STR_TO_DATE`, `SUBSTRING_INDEX`, `GROUP_CONCAT`, `APPROX_COUNT_DISTINCT`, `PERCENTILE_APPROX` and `NTILE`. Comparisons
+with such a literal, `WEEK` and `SUBSTRING_INDEX` have since been added.
 
 ## Not checked
 
 The load average was 16 to 52 on 8 cores, so the bound of about a second could not be judged; the slowest push after a
 killed or paused leader took 0.67 to 1.77 s. A tmpfs cannot show a missing fsync. The runs had no group of five
 coordinators, replica replacement, broker failure, S3, valid Parquet or TLS, and committed about five pushes a second.
+
+## Repetition on the release
+
+The same recorder and checker ran once per seed, with 240 s of faults each. Together, the runs had all 21 faults. The
+checker rejected all 13 tampered copies of each record. The gaps under [Not checked](#not-checked) remain, except that the
+load average was 4 to 29.
+
+| Seed | Commit | Faults | Push requests | Answered reads | Committed pushes, two-phase pushes, file loads | Kafka rows | Safety | Stalled requests |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 6a61669 | 19 | 2,456 | 3,128 | 1,171; 118; 76 | 9,973 | Passed | 0 |
+| 2 | 6a61669 | 21 | 2,517 | 3,279 | 1,225; 123; 83 | 10,410 | Passed | 0 |
+| 3 | 6a61669 | 19 | 2,347 | 3,011 | 1,136; 101; 71 | 10,079 | Passed | 0 |
+
+At 6a61669, the slowest push after a killed or paused leader took 0.55 to 1.23 s. With a leader that no node could reach,
+the slowest request took 1.75 to 2.24 s, which exceeds the promised "about a second" but not the checker's 5 s. After a node
+restarted on an old disk, the cluster was healthy in 4.3 to 6.4 s, so the 90 s of run 1 did not recur.
+
+Also at 6a61669:
+
+- The interface program passed 392 of 398 checks, on nodes with 512 MB heaps. The other six are errors for functions that
+  Cinder lacks: `YEARWEEK`, `STR_TO_DATE`, `GROUP_CONCAT`, `APPROX_COUNT_DISTINCT`, `PERCENTILE_APPROX` and `NTILE`.
+- `cinder verify --duration 90s`, with seed 255597396, found no violation in 7 faults, 2,769 commits and 1,591 reads. It
+  had no Kafka load.
