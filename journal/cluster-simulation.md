@@ -73,3 +73,14 @@ With two-phase loads added, 3 of 2,600 seeds at commit af612a2 committed another
 In each, a request that had timed out began and prepared a transaction seconds later, when the label was free again. A node
 now aborts a transaction whose client had disconnected when it began. A duplicated begin message could likewise have opened
 a transaction for the client's next load to join, so an explicit begin now needs a second command from its live request.
+
+## 100,000 seeds again
+
+At commit 6a61669, with two-phase loads, schema changes and membership changes, they took 19 minutes on 24 cores:
+1,836,722 faults, 14,214,437 labels and 5,129,619 checked reads. There was no wrong answer. In six seeds (23209, 41721,
+45611, 46210, 71813 and 82279), a two-phase load got no answer while one node stayed paused.
+
+The first guess for 23209 was a lost part, because a disk had been wiped. A trace showed the part whole on two nodes, one
+of them paused, and the third never pulling it. A fetch of a part that no responsive peer holds waits 20 s for the silent
+one, and such fetches occupied every slot. A fetch now gives up its slot after one second. A directed test fails without
+that change, and the six seeds pass with it. The other seeds of this range have not been run again.
