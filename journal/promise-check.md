@@ -82,6 +82,7 @@ load average was 4 to 29.
 | 1 | 6a61669 | 19 | 2,456 | 3,128 | 1,171; 118; 76 | 9,973 | Passed | 0 |
 | 2 | 6a61669 | 21 | 2,517 | 3,279 | 1,225; 123; 83 | 10,410 | Passed | 0 |
 | 3 | 6a61669 | 19 | 2,347 | 3,011 | 1,136; 101; 71 | 10,079 | Passed | 0 |
+| 4 | 53be814 | 21 | 2,546 | 3,317 | 1,271; 87; 88 | 9,615 | Passed | 0 |
 
 At 6a61669, the slowest push after a killed or paused leader took 0.55 to 1.23 s. With a leader that no node could reach,
 the slowest request took 1.75 to 2.24 s, which exceeds the promised "about a second" but not the checker's 5 s. After a node
