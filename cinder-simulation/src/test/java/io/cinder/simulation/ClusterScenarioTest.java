@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ClusterScenarioTest {
-    static final int SEED_COUNT = 30;
+    static final int SEED_COUNT = 60;
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, SEED_COUNT);
