@@ -38,6 +38,23 @@ Kafka's own check compares leader epochs, which a broker that is restored from a
 checksum of a log prefix, so each position stores the checksum of its last record, and a starting task fetches that record
 again. The test replaces a partition's segment file with that of another topic.
 
+At first only a starting task compared the record. The client reconnects by itself, so an outage that was shorter than the
+request timeout ended no task, and the new records before the old position were skipped silently.
+
+| Option | Result |
+|---|---|
+| Fetch the previous batch's last record again after each batch | Not built. It misses a truncation to an offset within the batch, and adds a fetch to every batch. |
+| Compare after every new connection, and discard the poll that made it | **Built.** Reusing an epoch takes a restart, which ends all connections. The client reports them only in its metric `connection-creation-total`. It costs nothing while connections last. |
+
+The same change closed two smaller holes. A missing record was always blamed on compaction, and a log that was too short
+at the check could grow past the position before the next fetch.
+
+## Compressed records
+
+The client limits a poll by compressed bytes and by record count. With 50 gzip records of 300 KB, a batch that was limited
+to 1 MiB had 15 MB. The record count is fixed when the consumer is created, and a small one slows small records. So the
+deserializer counts bytes and fails at the limit, after which the client returns what it has and repeats that record.
+
 ## Evidence
 
 With the comparison of start offsets removed, seeds 4 and 6 of the first 7 of `RoutineLoadSimulationTest` fail, so the

@@ -9,6 +9,8 @@
   </appender>
   <logger name="org.apache" level="WARN"/>
   <logger name="io.microraft" level="ERROR"/>
+  <!-- It logs an error each time that LimitingDeserializer ends a poll. -->
+  <logger name="org.apache.kafka.clients.consumer.internals.CompletedFetch" level="OFF"/>
   <root level="INFO">
     <appender-ref ref="stderr"/>
   </root>

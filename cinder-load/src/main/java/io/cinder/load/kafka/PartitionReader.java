@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionReader implements AutoCloseable {
     /// Five commits a second per task: well within a second from append to visible, and few versions to compact.
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(200);
-    /// An idle reader contacts the brokers once a second. An outage then ends its task, and the next one checks the
-    /// log.
+    /// An idle reader contacts the brokers once a second, so that its task reports an outage.
     private static final int BATCHES_PER_IDLE_CHECK = 5;
 
     private final TopicAdmin admin;
@@ -35,7 +34,7 @@ final class PartitionReader implements AutoCloseable {
     PartitionReader(RoutineLoadSpec spec, TopicAdmin admin, TopicOffsets start, int maxFetchBytes) {
         this.admin = admin;
         position = start;
-        consumer = new ResumingConsumer(spec, start, maxFetchBytes);
+        consumer = new ResumingConsumer(spec, start, maxFetchBytes, admin::mayBeCompacted);
     }
 
     EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
@@ -48,7 +47,8 @@ final class PartitionReader implements AutoCloseable {
                 consumer.pollRecords(
                         Duration.ofNanos(Math.max(deadlineNanos - System.nanoTime(), 0))
                                 .plusMillis(1),
-                        batch);
+                        batch,
+                        maxBytes);
             } catch (OffsetOutOfRangeException exception) {
                 discontinuity = exception;
             }

@@ -3,6 +3,7 @@ package io.cinder.load.kafka;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MoreCollectors;
 import io.cinder.load.routine.EventBatch;
 import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.RecordChecksum;
@@ -16,48 +17,51 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /// A consumer that continues from stored positions only if the log before them is still the one that was loaded. It
 /// blocks, and is confined to one thread.
 ///
-/// Leader epochs reveal a truncation at an election. A broker that is restored from a backup reuses its epochs, so each
-/// partition first fetches its last loaded record again and compares the checksum.
+/// Leader epochs reveal a truncation at an election. A broker that restarts with lost or restored files can reuse its
+/// epochs, but not its connections. So after every new connection, each partition first fetches its last loaded record
+/// again and compares the checksum.
 final class ResumingConsumer implements AutoCloseable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
+    private final String topic;
+    private final BooleanSupplier mayBeCompacted;
+    private final LimitingDeserializer deserializer = new LimitingDeserializer();
     private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+    private final Metric connectionCount;
     private final Map<TopicPartition, Position> uncheckedPositions = new HashMap<>();
+    private Object checkedConnectionCount;
 
-    ResumingConsumer(RoutineLoadSpec spec, TopicOffsets start, int maxFetchBytes) {
+    ResumingConsumer(RoutineLoadSpec spec, TopicOffsets start, int maxFetchBytes, BooleanSupplier mayBeCompacted) {
+        topic = spec.topic();
+        this.mayBeCompacted = mayBeCompacted;
         consumer = new KafkaConsumer<>(
                 KafkaSettings.createConsumerSettings(spec.sourceProperties(), maxFetchBytes),
-                new ByteBufferDeserializer(),
-                new ByteBufferDeserializer());
-        start.positions()
-                .forEach((partition, stored) ->
-                        uncheckedPositions.put(new TopicPartition(spec.topic(), partition), stored));
-        consumer.assign(List.copyOf(uncheckedPositions.keySet()));
-        new HashMap<>(uncheckedPositions).forEach((partition, stored) -> {
-            if (stored.lastRecord() == null) {
-                seekToStoredPosition(partition);
-            } else {
-                consumer.seek(partition, stored.lastRecord().offset());
-            }
-        });
+                deserializer,
+                deserializer);
+        connectionCount = consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+                .collect(MoreCollectors.onlyElement());
+        seekToLastRecords(start);
     }
 
-    /// Adds the records of one poll to `batch`.
+    /// Adds the records of one poll to `batch`, until it has `maxBatchBytes`.
     ///
     /// @throws OffsetOutOfRangeException if the log no longer has a position
-    void pollRecords(Duration timeout, EventBatch batch) {
+    void pollRecords(Duration timeout, EventBatch batch, int maxBatchBytes) {
+        deserializer.startPoll(maxBatchBytes - batch.getMemoryBytes());
         ConsumerRecords<ByteBuffer, ByteBuffer> records;
         try {
             records = consumer.poll(timeout);
@@ -65,8 +69,11 @@ final class ResumingConsumer implements AutoCloseable {
             if (!uncheckedPositions.keySet().containsAll(exception.partitions())) {
                 throw exception;
             }
-            // Retention may have deleted the last loaded record and no later one.
-            exception.partitions().forEach(this::seekToStoredPosition);
+            consumer.beginningOffsets(exception.partitions()).forEach(this::checkDeletedByRetention);
+            return;
+        }
+        if (!connectionCount.metricValue().equals(checkedConnectionCount)) {
+            seekToLastRecords(batch.getEnd());
             return;
         }
         checkState(
@@ -84,10 +91,12 @@ final class ResumingConsumer implements AutoCloseable {
             }
         });
         // A log that ends just before the last loaded record returns neither a record nor an error.
-        uncheckedPositions.keySet().stream()
+        List<TopicPartition> endedPartitions = uncheckedPositions.keySet().stream()
                 .filter(partition -> consumer.currentLag(partition).orElse(Long.MAX_VALUE) <= 0)
-                .toList()
-                .forEach(this::seekToStoredPosition);
+                .toList();
+        if (!endedPartitions.isEmpty()) {
+            consumer.endOffsets(endedPartitions).forEach(this::checkLogEnd);
+        }
     }
 
     @Override
@@ -95,18 +104,57 @@ final class ResumingConsumer implements AutoCloseable {
         consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
     }
 
-    /// Accepts a missing record, because compaction may have removed it.
-    private void checkLastRecord(TopicPartition partition, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        RecordChecksum expected =
-                requireNonNull(requireNonNull(uncheckedPositions.get(partition)).lastRecord());
-        for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-            if (record.offset() == expected.offset()
-                    && !expected.equals(RecordChecksum.of(record.offset(), record.timestamp(), getValue(record)))) {
-                throw EventLog.createDiscontinuity(
-                        "The log of partition %d was truncated and written again: offset %d no longer has the record that was loaded"
-                                .formatted(partition.partition(), expected.offset()));
+    private void seekToLastRecords(TopicOffsets offsets) {
+        checkedConnectionCount = connectionCount.metricValue();
+        offsets.positions()
+                .forEach((partition, stored) -> uncheckedPositions.put(new TopicPartition(topic, partition), stored));
+        // This discards what earlier connections fetched.
+        consumer.unsubscribe();
+        consumer.assign(List.copyOf(uncheckedPositions.keySet()));
+        new HashMap<>(uncheckedPositions).forEach((partition, stored) -> {
+            if (stored.lastRecord() == null) {
+                seekToStoredPosition(partition);
+            } else {
+                consumer.seek(partition, stored.lastRecord().offset());
             }
+        });
+    }
+
+    private void checkLastRecord(TopicPartition partition, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        RecordChecksum expected = getLastRecord(partition);
+        boolean intact = records.stream()
+                .filter(record -> record.offset() == expected.offset())
+                .findFirst()
+                .map(record ->
+                        expected.equals(RecordChecksum.of(record.offset(), record.timestamp(), getValue(record))))
+                .orElseGet(mayBeCompacted::getAsBoolean);
+        if (!intact) {
+            throw EventLog.createDiscontinuity(
+                    "The log of partition %d was truncated and written again: offset %d no longer has the record that was loaded"
+                            .formatted(partition.partition(), expected.offset()));
         }
+    }
+
+    private void checkDeletedByRetention(TopicPartition partition, long firstOffset) {
+        if (firstOffset <= getLastRecord(partition).offset()) {
+            throw createTruncation(partition);
+        }
+        seekToStoredPosition(partition);
+    }
+
+    private void checkLogEnd(TopicPartition partition, long endOffset) {
+        if (endOffset <= getLastRecord(partition).offset()) {
+            throw createTruncation(partition);
+        }
+    }
+
+    private OffsetOutOfRangeException createTruncation(TopicPartition partition) {
+        return new OffsetOutOfRangeException(Map.of(
+                partition, requireNonNull(uncheckedPositions.get(partition)).offset()));
+    }
+
+    private RecordChecksum getLastRecord(TopicPartition partition) {
+        return requireNonNull(requireNonNull(uncheckedPositions.get(partition)).lastRecord());
     }
 
     /// Given the leader epoch, the consumer first asks the broker whether the log diverged before the offset.

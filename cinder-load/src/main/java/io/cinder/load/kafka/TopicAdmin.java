@@ -2,6 +2,8 @@ package io.cinder.load.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.routine.EventLog;
@@ -16,12 +18,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /// Blocking metadata requests for one topic.
 final class TopicAdmin implements AutoCloseable {
@@ -44,6 +51,22 @@ final class TopicAdmin implements AutoCloseable {
                             .formatted(topic, partitionCount, RoutineLoadSpec.MAX_PARTITION_COUNT));
         }
         return new EventLog.Topic(description.topicId().toString(), partitionCount);
+    }
+
+    /// Also returns true if the credentials may not read the topic's settings.
+    boolean mayBeCompacted() {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        try {
+            Config settings = Futures.getUnchecked(requireNonNull(
+                    admin.describeConfigs(List.of(resource)).values().get(resource)));
+            ConfigEntry policy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+            return policy == null || !TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
+        } catch (UncheckedExecutionException failure) {
+            if (failure.getCause() instanceof AuthorizationException) {
+                return true;
+            }
+            throw failure;
+        }
     }
 
     Map<Integer, Long> findOffsets(Collection<Integer> partitions, OffsetQuery query)

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
 
@@ -57,6 +59,13 @@ public final class KafkaBroker implements Closeable {
 
     Path getFirstSegmentFile(String topic, int partition) {
         return directory.resolve(topic + "-" + partition).resolve("0".repeat(20) + ".log");
+    }
+
+    KafkaProducer<String, String> createProducer(Map<String, Object> extraSettings) {
+        Map<String, Object> settings = new HashMap<>(extraSettings);
+        settings.put("bootstrap.servers", getAddress());
+        settings.put("max.in.flight.requests.per.connection", 1);
+        return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     }
 
     void start() {

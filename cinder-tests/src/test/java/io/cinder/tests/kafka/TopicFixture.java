@@ -16,7 +16,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 
 /// A new database with the table `events`, a topic of the same name, and the routine load `job` between them.
 final class TopicFixture implements AutoCloseable {
@@ -44,10 +43,7 @@ final class TopicFixture implements AutoCloseable {
     }
 
     KafkaProducer<String, String> createProducer(Map<String, Object> extraSettings) {
-        Map<String, Object> settings = new HashMap<>(extraSettings);
-        settings.put("bootstrap.servers", broker.getAddress());
-        settings.put("max.in.flight.requests.per.connection", 1);
-        return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        return broker.createProducer(extraSettings);
     }
 
     void sendValues(int partition, List<?> values) {

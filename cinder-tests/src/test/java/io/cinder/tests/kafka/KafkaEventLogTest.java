@@ -1,0 +1,142 @@
+package io.cinder.tests.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.support.Waits;
+import io.cinder.load.kafka.KafkaEventLog;
+import io.cinder.load.kafka.KafkaSettings;
+import io.cinder.load.routine.EventBatch;
+import io.cinder.load.routine.EventLog;
+import io.cinder.protocol.routine.RoutineLoadSpec;
+import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/// Reads a real broker without a cluster, so that the test decides when the reader makes requests.
+class KafkaEventLogTest {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    private static KafkaBroker broker;
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new KafkaBroker();
+    }
+
+    @AfterAll
+    static void stopBroker() throws IOException {
+        broker.close();
+    }
+
+    @Test
+    void detectsRewrittenLogWhenNoRequestFailedDuringTheOutage() throws Exception {
+        try (var intact = new TopicReader("intact");
+                var changedRecord = new TopicReader("changed-record");
+                var missingRecord = new TopicReader("missing-record");
+                var replacement = new TopicReader("replacement");
+                KafkaProducer<String, String> producer =
+                        broker.createProducer(Map.of("transactional.id", "replacement"))) {
+            // Offsets 0 and 2 get records, and offsets 1 and 3 markers.
+            producer.initTransactions();
+            for (String value : List.of("x", "y")) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(replacement.name, value)).get();
+                producer.commitTransaction();
+            }
+            intact.loadValues(List.of("a", "b"));
+            changedRecord.loadValues(List.of("a"));
+            missingRecord.loadValues(List.of("a", "b"));
+
+            broker.stop();
+            byte[] segment = Files.readAllBytes(broker.getFirstSegmentFile(replacement.name, 0));
+            Files.write(broker.getFirstSegmentFile(changedRecord.name, 0), segment);
+            Files.write(broker.getFirstSegmentFile(missingRecord.name, 0), segment);
+            broker.start();
+
+            intact.loadValues(List.of("c"));
+            assertThatThrownBy(() -> changedRecord.readUntil(3)).hasMessageContaining("offset 0 no longer has");
+            assertThatThrownBy(() -> missingRecord.readUntil(3)).hasMessageContaining("offset 1 no longer has");
+        }
+    }
+
+    @Test
+    void exceedsBatchSizeByAtMostOneCompressedRecord() throws Exception {
+        int recordBytes = 300_000;
+        int recordCount = 50;
+        try (var topic = new TopicReader("compressed")) {
+            List<Integer> batchSizes = topic.loadValues(Collections.nCopies(recordCount, "1".repeat(recordBytes)));
+
+            assertThat(batchSizes).allMatch(sizeBytes -> sizeBytes < MAX_BATCH_BYTES + recordBytes);
+            assertThat(batchSizes.stream()
+                            .mapToInt(sizeBytes -> sizeBytes / recordBytes)
+                            .sum())
+                    .isEqualTo(recordCount);
+        }
+    }
+
+    /// A new topic of one partition, with its reader.
+    private static final class TopicReader implements AutoCloseable {
+        private final String name;
+        private final EventLog log;
+        private TopicOffsets position;
+
+        TopicReader(String name) throws Exception {
+            this.name = name;
+            try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
+                String topicId = admin.createTopics(List.of(new NewTopic(name, 1, (short) 1)))
+                        .topicId(name)
+                        .get()
+                        .toString();
+                position = new TopicOffsets(topicId, Map.of(0, TopicOffsets.Position.of(0)));
+            }
+            var spec = new RoutineLoadSpec(
+                    name,
+                    "",
+                    List.of(),
+                    1,
+                    new RoutineLoadSpec.ErrorTolerance(0, 0, 1),
+                    Map.of(),
+                    Map.of(KafkaSettings.BROKER_LIST, broker.getAddress()));
+            log = new KafkaEventLog(spec, Runnable::run);
+        }
+
+        /// Appends and reads `values`, and returns the sizes of the batches.
+        List<Integer> loadValues(List<String> values) {
+            try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("compression.type", "gzip"))) {
+                for (String value : values) {
+                    var _ = producer.send(new ProducerRecord<>(name, value));
+                }
+            }
+            return readUntil(position.getOffsets().get(0) + values.size());
+        }
+
+        List<Integer> readUntil(long endOffset) {
+            List<Integer> batchSizes = new ArrayList<>();
+            Waits.waitUntil("the reader reaches offset " + endOffset, TestCluster.TIMEOUT, () -> {
+                EventBatch batch = log.fetchBatch(position, MAX_BATCH_BYTES).join();
+                batchSizes.add(batch.getMemoryBytes());
+                position = batch.getEnd();
+                return position.getOffsets().get(0) >= endOffset;
+            });
+            return batchSizes;
+        }
+
+        @Override
+        public void close() {
+            log.close();
+        }
+    }
+}
