@@ -32,11 +32,8 @@ another node, reused the label and prepared; the first request then resolved the
 assumption that only coordinator commands need protection from delayed copies was wrong. A delayed load could double
 rows in the same way.
 
-The StarRocks interface has no transaction ID, and its connector reuses labels, so the request's contents cannot tell
-the two apart. A deadline cannot either, because a paused node does not know how long a request waited in its socket.
-The node now checks, after it resolves the label, that the connection is still open. This depends on the close reaching
-the node, which the simulation assumes and a proxy can prevent. With the check, none of those 200 seeds gave a wrong
-answer.
+The first fix checked, after resolving the label, that the connection was still open. It passed those 200 seeds, but
+only because the simulation delivered every close. [Reused labels](reused-labels.md) replaced it.
 
 A timeout's abort can also be logged just after the prepare that it raced, so `AbortTransaction` has no effect on a
 prepared transaction. Removing that check failed no further seed of 80, so a coordinator test covers it instead.

@@ -107,8 +107,9 @@ class PreparedTransactionTest {
     private CommitTransaction writeRow() {
         var writer = new WriterId(loader.incarnation, 1);
         BeginTransaction begin = cluster.createBegin(table, "batch");
-        TransactionId transactionId =
-                cluster.call(new BeginTwoPhase(begin, writer, null)).status().id();
+        TransactionId transactionId = cluster.call(new BeginTwoPhase(begin, writer, null, null))
+                .status()
+                .id();
         TabletId tabletId = cluster.call(new CreatePartitions(transactionId, List.of(0L)))
                 .partitions()
                 .getFirst()

@@ -30,6 +30,7 @@ import io.cinder.server.push.DiscoveryRoutes;
 import io.cinder.server.push.DorisTransactionRoutes;
 import io.cinder.server.push.HttpPushes;
 import io.cinder.server.push.PushRoutes;
+import io.cinder.server.push.ReusedLabelFence;
 import io.cinder.server.push.StarRocksTransactionRoutes;
 import io.cinder.server.push.TransactionGateway;
 import io.cinder.server.routine.RoutineLoadExecutor;
@@ -179,7 +180,8 @@ public final class NodeServer {
         var transactions = new TransactionGateway(loader);
         new PushRoutes(httpPushes).registerRoutes(router);
         new DorisTransactionRoutes(transactions).registerRoutes(router);
-        new StarRocksTransactionRoutes(transactions, httpPushes).registerRoutes(router);
+        ReusedLabelFence fence = process.createOnEventLoop(() -> new ReusedLabelFence(node));
+        new StarRocksTransactionRoutes(transactions, httpPushes, fence).registerRoutes(router);
         new DiscoveryRoutes(node.metadata()).registerRoutes(router);
         new SqlRoutes(statements).registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);

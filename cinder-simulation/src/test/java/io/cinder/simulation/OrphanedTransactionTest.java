@@ -1,7 +1,6 @@
 package io.cinder.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.id.Label;
 import io.cinder.core.schema.Column;
@@ -18,7 +17,6 @@ import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadSource;
-import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
@@ -64,36 +62,27 @@ class OrphanedTransactionTest {
     }
 
     @Test
-    void letsNoLoadJoinTwoPhaseTransactionOfAbandonedOrDuplicatedBegin() {
+    void opensNoTwoPhaseTransactionForLateDuplicateBegin() {
         cluster.start();
         createTable();
         SimulatedNode node = cluster.getNodes().getFirst();
         TransactionFactory factory = node.findServices().orElseThrow().loader().transactions();
         TwoPhaseTransactions steps = factory.getTwoPhaseTransactions();
         var request = new TransactionRequest("retail", "sales", new Label("reused"), "root", TIMEOUT, LoadSource.PUSH);
-        assertThatThrownBy(() -> simulation.await(steps.beginWithWrite(request, () -> false)))
-                .hasMessageContaining("disconnected");
-        simulation.runFor(Duration.ofSeconds(1));
-        assertThat(readLabelState(factory, "reused")).isEqualTo(LabelState.ABORTED);
 
         List<Frame> frames = new ArrayList<>();
         simulation
                 .getNetwork()
                 .setFrameFilter(
                         frame -> !frame.source().equals(node.getProcess().getAddress()) || frames.add(frame));
-        TransactionStatus original = simulation
-                .await(steps.beginTransaction(request, null, () -> true))
-                .status();
+        TransactionStatus original =
+                simulation.await(steps.beginTransaction(request, null, null)).status();
         simulation.getNetwork().clearFaults();
         simulation.await(steps.rollBackTransaction(original, "root"));
         frames.forEach(simulation.getNetwork()::deliverFrame);
         simulation.runFor(Duration.ofSeconds(1));
 
-        TransactionStatus duplicate = simulation.await(
-                steps.readStatus("retail", new TransactionSelector.ByLabel(request.label()), () -> true));
-        assertThat(duplicate.id()).isGreaterThan(original.id());
-        assertThatThrownBy(() -> simulation.await(steps.startWrite(duplicate)))
-                .hasMessageContaining("Cannot load into");
+        assertThat(readLabelState(factory, "reused")).isEqualTo(LabelState.ABORTED);
     }
 
     private void createTable() {

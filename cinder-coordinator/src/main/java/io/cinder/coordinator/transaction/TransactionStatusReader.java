@@ -1,5 +1,7 @@
 package io.cinder.coordinator.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.label.LabelTable;
@@ -34,8 +36,7 @@ public record TransactionStatusReader(
                         .orElseThrow(() -> createNotFoundError(id));
             case TransactionSelector.ByLabel(Label label) ->
                 findLabelHolder(request.databaseId(), label)
-                        .or(() -> history.findLastAttempt(request.databaseId(), label)
-                                .map(record -> describeRecord(record, null))
+                        .or(() -> findLastClosed(request.databaseId(), label)
                                 .filter(status -> status.state() == LabelState.ABORTED))
                         .orElseThrow(() -> new CinderException(
                                 ErrorCode.TRANSACTION_NOT_FOUND,
@@ -57,6 +58,10 @@ public record TransactionStatusReader(
                         .map(this::describeOpen));
     }
 
+    Optional<TransactionStatus> findLastClosed(DatabaseId databaseId, Label label) {
+        return history.findLastAttempt(databaseId, label).map(record -> describeRecord(record, null));
+    }
+
     private Optional<TransactionStatus> findStatus(TransactionId id) {
         return transactions
                 .findTransaction(id)
@@ -66,15 +71,19 @@ public record TransactionStatusReader(
 
     private TransactionStatus describeOpen(OpenTransaction transaction) {
         OpenTransaction.TwoPhase twoPhase = transaction.twoPhase();
-        return describeRecord(transaction.toOpenRecord(), twoPhase == null ? null : describeProgress(twoPhase.state()));
+        return describeRecord(
+                transaction.toOpenRecord(),
+                twoPhase == null ? null : describeProgress(transaction.databaseId(), twoPhase.state()));
     }
 
     /// The table and the tablets exist, because [TwoPhaseConflicts] aborts a transaction when they are dropped.
-    private TransactionStatus.Progress describeProgress(TwoPhaseState state) {
+    private TransactionStatus.Progress describeProgress(DatabaseId databaseId, TwoPhaseState state) {
         return new TransactionStatus.Progress(
                 state,
                 catalog.findTable(state.commit().tableId()).orElseThrow().getLayoutVersion(),
-                state.commit().tablets().stream().map(this::describePart).toList());
+                state.commit().tablets().stream().map(this::describePart).toList(),
+                findLastClosed(databaseId, requireNonNull(state.commit().label()))
+                        .isPresent());
     }
 
     private TransactionStatus.Part describePart(TabletManifest manifest) {

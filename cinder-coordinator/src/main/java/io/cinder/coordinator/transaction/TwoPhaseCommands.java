@@ -7,6 +7,7 @@ import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.BeginTransaction;
@@ -65,10 +66,18 @@ public final class TwoPhaseCommands {
         BeginTransaction begin = command.begin();
         nodes.checkCurrent(begin.loader());
         TableDescriptor table = statuses.catalog().getTable(begin.tableId()).getDescriptor();
-        Optional<TransactionStatus> holder =
-                statuses.findLabelHolder(table.databaseId(), requireNonNull(begin.label()));
+        Label label = requireNonNull(begin.label());
+        Optional<TransactionStatus> holder = statuses.findLabelHolder(table.databaseId(), label);
         if (holder.isPresent()) {
-            return new BeginTwoPhase.Response(transactions.findByRequest(begin).isPresent(), holder.get());
+            boolean isRepeated = transactions.findByRequest(begin).isPresent();
+            return new BeginTwoPhase.Response(
+                    isRepeated ? BeginTwoPhase.Outcome.OPENED : BeginTwoPhase.Outcome.LABEL_HELD, holder.get());
+        }
+        Optional<TransactionStatus> previous = statuses.findLastClosed(table.databaseId(), label);
+        if (command.writer() == null
+                && previous.isPresent()
+                && !previous.get().id().equals(command.previousId())) {
+            return new BeginTwoPhase.Response(BeginTwoPhase.Outcome.WRONG_PREVIOUS_ID, previous.get());
         }
         if (transactions.getTwoPhaseCount() >= MAX_TRANSACTION_COUNT) {
             throw new CinderException(
@@ -88,7 +97,7 @@ public final class TwoPhaseCommands {
                 List.of());
         transactions.setTwoPhaseState(
                 transaction, new TwoPhaseState(emptyCommit, 0, command.writer(), false), command.idleTimeout());
-        return new BeginTwoPhase.Response(true, statuses.getStatus(transaction.id()));
+        return new BeginTwoPhase.Response(BeginTwoPhase.Outcome.OPENED, statuses.getStatus(transaction.id()));
     }
 
     private TransactionStatus startWrite(StartWrite command) {

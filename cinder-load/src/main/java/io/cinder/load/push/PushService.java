@@ -2,6 +2,7 @@ package io.cinder.load.push;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
@@ -10,7 +11,7 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -39,27 +40,32 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        return startPush(request, PushMode.COMMIT, body, () -> true);
+        return runPush(request, () -> new PushAttempt(loader, attemptTracker, request, body).start());
     }
 
-    /// @param isClientWaiting whether the connection is still open; an `APPEND` does not start otherwise
-    public CompletableFuture<PushReport> startPush(
-            PushRequest request, PushMode mode, InputQueue body, BooleanSupplier isClientWaiting) {
+    /// Like [#startPush], but leaves its transaction prepared.
+    public CompletableFuture<PushReport> prepareRows(PushRequest request, InputQueue body) {
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, null).start());
+    }
+
+    /// Like [#startPush], but adds the rows to an open two-phase transaction.
+    public CompletableFuture<PushReport> appendRows(PushRequest request, InputQueue body, TransactionId targetId) {
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, targetId).start());
+    }
+
+    public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
+        return Futures.callOnEventLoop(scheduler, () -> loader.transactions().getLabelState(databaseName, label));
+    }
+
+    private CompletableFuture<PushReport> runPush(PushRequest request, Supplier<CompletableFuture<PushReport>> push) {
         return Futures.callOnEventLoop(scheduler, () -> {
             metrics.recordStart();
-            CompletableFuture<PushReport> push = mode == PushMode.COMMIT
-                    ? new PushAttempt(loader, attemptTracker, request, body).start()
-                    : new TwoPhasePush(loader, request, mode, body, isClientWaiting).start();
-            return push.thenApply(report -> {
+            return push.get().thenApply(report -> {
                 metrics.recordReport(report);
                 logFailure(request, report);
                 return report;
             });
         });
-    }
-
-    public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
-        return Futures.callOnEventLoop(scheduler, () -> loader.transactions().getLabelState(databaseName, label));
     }
 
     private static void logFailure(PushRequest request, PushReport report) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -16,11 +17,11 @@ import io.cinder.load.transaction.LoadTransaction;
 import io.cinder.load.transaction.TwoPhaseTransactions;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,7 @@ final class TwoPhasePush {
     private final TwoPhaseTransactions transactions;
     private final Scheduler scheduler;
     private final PushRequest request;
-    private final PushMode mode;
-    private final BooleanSupplier isClientWaiting;
+    private final @Nullable TransactionId targetId;
     private final LoadPipeline pipeline;
     private final RowTally tally;
     private final PhaseTimer phases;
@@ -44,13 +44,13 @@ final class TwoPhasePush {
     private boolean stopped;
     private long inputBytes;
 
-    TwoPhasePush(Loader loader, PushRequest request, PushMode mode, InputQueue body, BooleanSupplier isClientWaiting) {
+    /// @param targetId the open transaction to add the rows to; null to begin one and prepare it
+    TwoPhasePush(Loader loader, PushRequest request, InputQueue body, @Nullable TransactionId targetId) {
         this.loader = loader;
         this.transactions = loader.transactions().getTwoPhaseTransactions();
         this.scheduler = loader.node().environment().scheduler();
         this.request = request;
-        this.mode = mode;
-        this.isClientWaiting = isClientWaiting;
+        this.targetId = targetId;
         this.pipeline =
                 loader.pipelines().createPipeline(body, request.options().input());
         this.tally = new RowTally(request.options().maxFilterRatio());
@@ -62,15 +62,14 @@ final class TwoPhasePush {
         timeoutTimer = scheduler.schedule(
                 request.options().timeout(), () -> failPush(request.options().createTimeoutError()));
         continueWith(
-                pipeline.start(mode == PushMode.PREPARE ? this::beginTransaction : this::joinTransaction),
-                this::finishWrite);
+                pipeline.start(targetId == null ? this::beginTransaction : this::joinTransaction), this::finishWrite);
         return result;
     }
 
     private void beginTransaction() {
-        continueWith(transactions.beginWithWrite(request.toTransactionRequest(), isClientWaiting), response -> {
+        continueWith(transactions.beginWithWrite(request.toTransactionRequest()), response -> {
             TransactionStatus status = response.status();
-            if (response.opened()) {
+            if (response.outcome() == BeginTwoPhase.Outcome.OPENED) {
                 continueWith(transactions.openWrite(status), this::startLoading);
             } else {
                 stopPush(
@@ -84,10 +83,7 @@ final class TwoPhasePush {
     private void joinTransaction() {
         continueWith(
                 transactions
-                        .readStatus(
-                                request.databaseName(),
-                                new TransactionSelector.ByLabel(request.label()),
-                                isClientWaiting)
+                        .readStatus(request.databaseName(), new TransactionSelector.ById(requireNonNull(targetId)))
                         .thenCompose(status -> {
                             checkTable(status);
                             return transactions.startWrite(status);
@@ -133,7 +129,7 @@ final class TwoPhasePush {
         inputBytes = input.sizeBytes();
         CompletableFuture<TransactionStatus> status =
                 transactions.finishWrite(requireNonNull(write), input.fingerprint(), tally.getCounters(inputBytes));
-        if (mode == PushMode.PREPARE) {
+        if (targetId == null) {
             status = status.thenCompose(idle ->
                     transactions.prepareTransaction(idle, request.options().preparedTimeout()));
         }
@@ -149,8 +145,7 @@ final class TwoPhasePush {
     }
 
     private void reportStatus(TransactionStatus status) {
-        if (status.state() == LabelState.ABORTED
-                || (mode == PushMode.PREPARE && status.state() == LabelState.PREPARE)) {
+        if (status.state() == LabelState.ABORTED || (targetId == null && status.state() == LabelState.PREPARE)) {
             failPush(status.createRefusal("load into"));
         } else {
             completePush(new PushOutcome.Pending());

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
-import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.pipeline.FingerprintHasher;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadCounters;
@@ -25,7 +25,7 @@ import io.cinder.protocol.twophase.WriterId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Takes two-phase transactions through their steps. It belongs to the event loop.
@@ -51,44 +51,20 @@ public final class TwoPhaseTransactions {
 
     /// Opens a transaction that waits for writes.
     ///
-    /// It starts with an empty write, which only a live request finishes. So no load can join a transaction that an
-    /// abandoned or duplicated begin has opened under its label.
+    /// @param previousId the last transaction with the same label, if there was one
     public CompletableFuture<BeginTwoPhase.Response> beginTransaction(
-            TransactionRequest request, @Nullable Duration idleTimeout, BooleanSupplier isClientWaiting) {
-        WriterId writer = createWriterId();
-        return sendBegin(request, writer, idleTimeout, isClientWaiting).thenCompose(response -> {
-            if (!response.opened()) {
-                return CompletableFuture.completedFuture(response);
-            }
-            var emptyWrite = new FinishWrite(writer, getState(response.status()).commit());
-            return abortOnFailure(response.status().id(), context.callCoordinator(emptyWrite))
-                    .thenApply(status -> new BeginTwoPhase.Response(true, status));
-        });
+            TransactionRequest request, @Nullable Duration idleTimeout, @Nullable TransactionId previousId) {
+        return sendBegin(request, begin -> new BeginTwoPhase(begin, null, idleTimeout, previousId));
     }
 
     /// Opens a transaction whose first write is running. The caller continues with [#openWrite].
-    public CompletableFuture<BeginTwoPhase.Response> beginWithWrite(
-            TransactionRequest request, BooleanSupplier isClientWaiting) {
-        return sendBegin(request, createWriterId(), null, isClientWaiting);
+    public CompletableFuture<BeginTwoPhase.Response> beginWithWrite(TransactionRequest request) {
+        return sendBegin(request, begin -> new BeginTwoPhase(begin, createWriterId(), null, null));
     }
 
-    /// Resolves the transaction of a request.
-    ///
-    /// A client that has stopped waiting may have reused its label, so its request must not act on the label's
-    /// current holder. `isClientWaiting` is checked after the read: a client that still waits had not reused it.
-    public CompletableFuture<TransactionStatus> readStatus(
-            String databaseName, TransactionSelector selector, BooleanSupplier isClientWaiting) {
+    public CompletableFuture<TransactionStatus> readStatus(String databaseName, TransactionSelector selector) {
         return factory.resolveDatabase(databaseName)
-                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)))
-                .thenApply(status -> {
-                    if (selector instanceof TransactionSelector.ByLabel(Label label)
-                            && !isClientWaiting.getAsBoolean()) {
-                        throw new CinderException(
-                                ErrorCode.TIMEOUT,
-                                "The client disconnected before label '%s' was resolved".formatted(label));
-                    }
-                    return status;
-                });
+                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)));
     }
 
     /// Starts the next write of an idle transaction.
@@ -170,24 +146,11 @@ public final class TwoPhaseTransactions {
                 : context.callCoordinator(new RollBackTransaction(status.id(), userName));
     }
 
-    /// Aborts the transaction of a client that has stopped waiting, whose later requests mean another attempt.
     private CompletableFuture<BeginTwoPhase.Response> sendBegin(
-            TransactionRequest request,
-            WriterId writer,
-            @Nullable Duration idleTimeout,
-            BooleanSupplier isClientWaiting) {
+            TransactionRequest request, Function<BeginTransaction, BeginTwoPhase> commandFactory) {
         return factory.callWithTable(
-                        request,
-                        table -> context.callCoordinator(
-                                new BeginTwoPhase(factory.createBegin(request, table.id()), writer, idleTimeout)))
-                .thenApply(response -> {
-                    if (response.opened() && !isClientWaiting.getAsBoolean()) {
-                        String reason = "The client disconnected before its transaction began";
-                        context.abortTransaction(response.status().id(), reason);
-                        throw new CinderException(ErrorCode.TIMEOUT, reason);
-                    }
-                    return response;
-                });
+                request,
+                table -> context.callCoordinator(commandFactory.apply(factory.createBegin(request, table.id()))));
     }
 
     private CompletableFuture<TransactionStatus> attemptPrepare(

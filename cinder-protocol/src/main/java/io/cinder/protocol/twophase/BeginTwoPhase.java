@@ -1,6 +1,7 @@
 package io.cinder.protocol.twophase;
 
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.transaction.BeginTransaction;
 import java.time.Duration;
@@ -10,11 +11,23 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param writer the first write, if it starts with the transaction
 /// @param idleTimeout how long the transaction may go without a write before it is prepared; null for no limit
+/// @param previousId the last transaction with this label, if there was one. It must be right unless there is a
+///     `writer`, so that a delayed begin cannot replace a transaction whose client still sends loads to the label.
 @TypeId(261)
 public record BeginTwoPhase(
         BeginTransaction begin,
         @Nullable WriterId writer,
-        @Nullable Duration idleTimeout) implements Command<BeginTwoPhase.Response> {
-    /// @param status the new transaction if `opened`, and otherwise the one that holds or has committed the label
-    public record Response(boolean opened, TransactionStatus status) {}
+        @Nullable Duration idleTimeout,
+        @Nullable TransactionId previousId)
+        implements Command<BeginTwoPhase.Response> {
+    public enum Outcome {
+        /// The status is that of the new transaction.
+        OPENED,
+        /// The status is that of the transaction that holds or has committed the label.
+        LABEL_HELD,
+        /// The status is that of the transaction that `previousId` must name.
+        WRONG_PREVIOUS_ID
+    }
+
+    public record Response(Outcome outcome, TransactionStatus status) {}
 }

@@ -24,13 +24,18 @@ public record TransactionStatus(
         @Nullable String abortReason,
         @Nullable Progress progress) {
     /// @param layoutVersion the node refreshes its cached table if that is older
-    public record Progress(TwoPhaseState state, long layoutVersion, List<Part> parts) {}
+    /// @param labelReused whether the history has an earlier transaction with the same label
+    public record Progress(TwoPhaseState state, long layoutVersion, List<Part> parts, boolean labelReused) {}
 
     /// @param sourceNodeIds the nodes that may hold the segments, outgoing replicas included
     public record Part(TabletManifest manifest, TabletDescriptor tablet, List<NodeId> sourceNodeIds) {}
 
     public boolean isClosed() {
         return state == LabelState.VISIBLE || state == LabelState.ABORTED;
+    }
+
+    public boolean holdsReusedLabel() {
+        return progress != null && progress.labelReused();
     }
 
     /// Returns the error for an `operation` that the transaction's state does not allow.

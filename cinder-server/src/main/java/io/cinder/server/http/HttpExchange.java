@@ -44,6 +44,7 @@ public final class HttpExchange {
     final HttpRequest request;
     final QueryStringDecoder target;
     private final HttpConnection connection;
+    private final long arrivalNanos = System.nanoTime();
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
     private final AtomicBoolean responseStarted = new AtomicBoolean();
     private final CompletableFuture<Empty> disconnection = new CompletableFuture<>();
@@ -55,6 +56,15 @@ public final class HttpExchange {
         this.connection = connection;
         this.request = request;
         this.target = new QueryStringDecoder(request.uri());
+    }
+
+    /// Returns the `System.nanoTime` at which the server had read the request's headers.
+    public long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    public String getRawPath() {
+        return target.rawPath();
     }
 
     public String getPathParameter(String name) {
@@ -119,10 +129,6 @@ public final class HttpExchange {
 
     public void resumeReading() {
         connection.runIfCurrent(this, () -> connection.setPaused(false));
-    }
-
-    public boolean isClientConnected() {
-        return !disconnection.isDone();
     }
 
     /// Runs `listener`, which must not block, if the connection closes before the response is complete.

@@ -1,20 +1,16 @@
 package io.cinder.server.push;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.Label;
-import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.LabelState;
-import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
-import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /// Serves `_stream_load_2pc`, the second phase of a Stream Load with `two_phase_commit: true`. Thread-safe.
 ///
@@ -35,15 +31,14 @@ public final class DorisTransactionRoutes {
 
     private void runOperation(HttpExchange exchange) {
         String operation = exchange.findHeader("txn_operation").orElse("");
-        String message = switch (operation.toLowerCase(Locale.ROOT)) {
-            case "commit" -> commitTransaction(authorizeTransaction(exchange));
-            case "abort" -> abortTransaction(exchange.getAccount(), authorizeTransaction(exchange));
+        switch (operation.toLowerCase(Locale.ROOT)) {
+            case "commit" -> exchange.sendJson(200, formatSuccess(commitTransaction(authorizeTransaction(exchange))));
+            case "abort" -> abortTransaction(exchange, authorizeTransaction(exchange));
             default ->
                 throw new CinderException(
                         ErrorCode.INVALID_OPTION,
                         "Invalid option txn_operation='%s': expected commit or abort".formatted(operation));
-        };
-        exchange.sendJson(200, ImmutableMap.of("status", "Success", "msg", message));
+        }
     }
 
     private String commitTransaction(TransactionStatus before) {
@@ -61,29 +56,27 @@ public final class DorisTransactionRoutes {
         };
     }
 
-    private String abortTransaction(UserAccount account, TransactionStatus before) {
-        gateway.rollBackTransaction(account, before);
-        return before.state() == LabelState.ABORTED
+    private void abortTransaction(HttpExchange exchange, TransactionStatus before) {
+        String message = before.state() == LabelState.ABORTED
                 ? describeAborted(before)
                 : "transaction [%s] abort successfully.".formatted(before.id());
+        gateway.rollBackTransaction(exchange, before, formatSuccess(message));
     }
 
+    /// Refuses a reused label instead of redirecting, because every client of this interface can send the ID.
     private TransactionStatus authorizeTransaction(HttpExchange exchange) {
-        TransactionSelector selector = exchange.findHeader("txn_id")
-                .map(DorisTransactionRoutes::parseTransactionId)
-                .or(() -> exchange.findHeader("label").map(Label::parse).map(TransactionSelector.ByLabel::new))
-                .orElseThrow(() ->
-                        new CinderException(ErrorCode.INVALID_OPTION, "The header 'txn_id' or 'label' is required"));
-        return gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"), selector);
+        TransactionStatus status = gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"));
+        if (TransactionAddressing.isAmbiguous(exchange, status)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_TRANSACTION_STATE,
+                    "The label has named other transactions before transactionId=%s, so send the header txn_id instead"
+                            .formatted(status.id()));
+        }
+        return status;
     }
 
-    private static TransactionSelector parseTransactionId(String text) {
-        Long id = Longs.tryParse(text);
-        if (id == null) {
-            throw new CinderException(
-                    ErrorCode.INVALID_OPTION, "Invalid option txn_id='%s': expected an integer".formatted(text));
-        }
-        return new TransactionSelector.ById(new TransactionId(id));
+    private static Map<String, String> formatSuccess(String message) {
+        return ImmutableMap.of("status", "Success", "msg", message);
     }
 
     private static String describeAborted(TransactionStatus status) {

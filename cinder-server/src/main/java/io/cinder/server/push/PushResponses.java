@@ -3,7 +3,6 @@ package io.cinder.server.push;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TransactionId;
 import io.cinder.format.RejectedRow;
-import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.protocol.transaction.CommittedLoad;
@@ -21,7 +20,7 @@ final class PushResponses {
 
     private PushResponses() {}
 
-    static Map<String, Object> formatReport(String label, PushMode mode, PushReport report) {
+    static Map<String, Object> formatReport(String label, boolean isTwoPhase, PushReport report) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put(
                 "TxnId",
@@ -45,7 +44,7 @@ final class PushResponses {
             }
             case PushOutcome.Failed(CinderException error) -> addError(fields, error);
         }
-        fields.put("TwoPhaseCommit", String.valueOf(mode != PushMode.COMMIT));
+        fields.put("TwoPhaseCommit", String.valueOf(isTwoPhase));
         boolean isStored =
                 report.outcome() instanceof PushOutcome.Loaded || report.outcome() instanceof PushOutcome.Pending;
         addCounters(fields, report.counters(), isStored);

@@ -4,7 +4,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
-import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
@@ -33,7 +32,7 @@ public final class PushRoutes {
         router.addRoute(HttpMethod.GET, "/api/{database}/get_load_state", this::sendLabelState);
     }
 
-    static Label getLabelParameter(HttpExchange exchange) {
+    private static Label getLabelParameter(HttpExchange exchange) {
         return Label.parse(exchange.findQueryParameter("label")
                 .orElseThrow(() ->
                         new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
@@ -48,7 +47,7 @@ public final class PushRoutes {
                             exchange,
                             dialect,
                             refusal.outcome(),
-                            PushResponses.formatReport(label, getMode(exchange), refusal));
+                            PushResponses.formatReport(label, isTwoPhase(exchange), refusal));
                 });
     }
 
@@ -63,7 +62,7 @@ public final class PushRoutes {
         pushes.startPush(
                 exchange,
                 request,
-                getMode(exchange),
+                isTwoPhase(exchange),
                 (outcome, fields) -> sendReport(exchange, dialect, outcome, fields));
     }
 
@@ -75,10 +74,8 @@ public final class PushRoutes {
         }
     }
 
-    private static PushMode getMode(HttpExchange exchange) {
-        return exchange.findHeader(TWO_PHASE_HEADER).map(Boolean::parseBoolean).orElse(false)
-                ? PushMode.PREPARE
-                : PushMode.COMMIT;
+    private static boolean isTwoPhase(HttpExchange exchange) {
+        return exchange.findHeader(TWO_PHASE_HEADER).map(Boolean::parseBoolean).orElse(false);
     }
 
     private static Optional<String> findLabel(HttpExchange exchange, InputDialect dialect) {

@@ -6,7 +6,6 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
 import io.cinder.format.OptionReader;
-import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushRequest;
@@ -14,7 +13,6 @@ import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.twophase.BeginTwoPhase;
-import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
@@ -23,24 +21,33 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /// Serves the Stream Load transaction interface of StarRocks, and `_cancel`. Thread-safe.
 public final class StarRocksTransactionRoutes {
 
     private final TransactionGateway gateway;
     private final HttpPushes pushes;
+    private final ReusedLabelFence fence;
 
-    public StarRocksTransactionRoutes(TransactionGateway gateway, HttpPushes pushes) {
+    public StarRocksTransactionRoutes(TransactionGateway gateway, HttpPushes pushes, ReusedLabelFence fence) {
         this.gateway = gateway;
         this.pushes = pushes;
+        this.fence = fence;
     }
 
     public void registerRoutes(Router router) {
         List.of(
                         router.addRoute(HttpMethod.POST, "/api/transaction/begin", this::beginTransaction),
                         router.addStreamingRoute(HttpMethod.PUT, "/api/transaction/load", this::loadRows),
-                        router.addRoute(HttpMethod.POST, "/api/transaction/prepare", this::prepareTransaction),
-                        router.addRoute(HttpMethod.POST, "/api/transaction/commit", this::commitTransaction),
+                        router.addRoute(
+                                HttpMethod.POST,
+                                "/api/transaction/prepare",
+                                exchange -> runStep(exchange, this::prepareTransaction)),
+                        router.addRoute(
+                                HttpMethod.POST,
+                                "/api/transaction/commit",
+                                exchange -> runStep(exchange, this::commitTransaction)),
                         router.addRoute(HttpMethod.POST, "/api/transaction/rollback", this::rollBackTransaction))
                 .forEach(route -> route.setErrorHandler(StarRocksTransactionRoutes::sendError));
         router.addRoute(HttpMethod.POST, "/api/{database}/{table}/_cancel", this::cancelLoad);
@@ -61,11 +68,21 @@ public final class StarRocksTransactionRoutes {
         BeginTwoPhase.Response response = gateway.beginTransaction(exchange, request, idleTimeout);
         TransactionStatus status = response.status();
         Map<String, Object> fields = formatSuccess(label, status);
-        if (!response.opened()) {
-            PushResponses.addLabelHolder(fields, label.text(), status.id(), status.state());
-            fields.put("Status", "LABEL_ALREADY_EXISTS");
+        switch (response.outcome()) {
+            case OPENED -> {
+                if (status.holdsReusedLabel()) {
+                    fence.admitLoads(exchange, status.id());
+                }
+                exchange.sendJson(200, fields);
+            }
+            case LABEL_HELD -> {
+                PushResponses.addLabelHolder(fields, label.text(), status.id(), status.state());
+                fields.put("Status", "LABEL_ALREADY_EXISTS");
+                exchange.sendJson(200, fields);
+            }
+            case WRONG_PREVIOUS_ID ->
+                TransactionAddressing.sendRedirect(exchange, TransactionAddressing.PREVIOUS_ID_PARAMETER, status.id());
         }
-        exchange.sendJson(200, fields);
     }
 
     private void loadRows(HttpExchange exchange) {
@@ -75,7 +92,21 @@ public final class StarRocksTransactionRoutes {
                 getHeader(exchange, "table"),
                 getHeader(exchange, "label"),
                 InputDialect.STREAM_LOAD);
-        pushes.startPush(exchange, request, PushMode.APPEND, (outcome, fields) -> {
+        var _ = gateway.resolveTransaction(exchange, request.databaseName())
+                .thenAccept(status -> appendRows(exchange, request, status))
+                .exceptionally(failure -> {
+                    sendError(exchange, CinderException.from(failure));
+                    return null;
+                });
+    }
+
+    private void appendRows(HttpExchange exchange, PushRequest request, TransactionStatus status) {
+        if (TransactionAddressing.isAmbiguous(exchange, status)) {
+            fence.checkLoad(exchange, status.id());
+            TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
+            return;
+        }
+        pushes.appendRows(exchange, request, status.id(), (outcome, fields) -> {
             fields.put(
                     "Status",
                     outcome instanceof PushOutcome.Failed(CinderException error) ? getStatusName(error) : "OK");
@@ -83,8 +114,17 @@ public final class StarRocksTransactionRoutes {
         });
     }
 
-    private void prepareTransaction(HttpExchange exchange) {
-        TransactionStatus status = prepareIfIdle(exchange);
+    private void runStep(HttpExchange exchange, BiConsumer<HttpExchange, TransactionStatus> step) {
+        TransactionStatus status = authorizeTransaction(exchange);
+        if (TransactionAddressing.isAmbiguous(exchange, status)) {
+            TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
+        } else {
+            step.accept(exchange, status);
+        }
+    }
+
+    private void prepareTransaction(HttpExchange exchange, TransactionStatus before) {
+        TransactionStatus status = prepareIfIdle(exchange, before);
         if (status.state() != LabelState.PREPARED && status.state() != LabelState.VISIBLE) {
             throw status.createRefusal("prepare");
         }
@@ -92,8 +132,8 @@ public final class StarRocksTransactionRoutes {
     }
 
     /// A client may commit without having prepared.
-    private void commitTransaction(HttpExchange exchange) {
-        TransactionStatus prepared = prepareIfIdle(exchange);
+    private void commitTransaction(HttpExchange exchange, TransactionStatus before) {
+        TransactionStatus prepared = prepareIfIdle(exchange, before);
         TransactionStatus status = gateway.commitTransaction(prepared);
         if (status.state() != LabelState.VISIBLE) {
             throw status.createRefusal("commit");
@@ -103,27 +143,23 @@ public final class StarRocksTransactionRoutes {
 
     private void rollBackTransaction(HttpExchange exchange) {
         TransactionStatus status = authorizeTransaction(exchange);
-        gateway.rollBackTransaction(exchange.getAccount(), status);
-        exchange.sendJson(200, formatSuccess(getLabel(exchange), status));
+        gateway.rollBackTransaction(exchange, status, formatSuccess(getLabel(exchange), status));
     }
 
     private void cancelLoad(HttpExchange exchange) {
-        var selector = new TransactionSelector.ByLabel(PushRoutes.getLabelParameter(exchange));
-        gateway.rollBackTransaction(
-                exchange.getAccount(),
-                gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"), selector));
-        exchange.sendJson(200, ImmutableMap.of("status", "OK", "code", "0", "msg", "Success"));
+        TransactionStatus status = gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"));
+        gateway.rollBackTransaction(exchange, status, ImmutableMap.of("status", "OK", "code", "0", "msg", "Success"));
     }
 
-    private TransactionStatus prepareIfIdle(HttpExchange exchange) {
+    private TransactionStatus prepareIfIdle(HttpExchange exchange, TransactionStatus status) {
         return gateway.prepareTransaction(
-                authorizeTransaction(exchange),
-                PushOptions.readPreparedTimeout(new OptionReader(exchange.getHeaders())));
+                status, PushOptions.readPreparedTimeout(new OptionReader(exchange.getHeaders())));
     }
 
     private TransactionStatus authorizeTransaction(HttpExchange exchange) {
-        return gateway.authorizeTransaction(
-                exchange, getHeader(exchange, "db"), new TransactionSelector.ByLabel(getLabel(exchange)));
+        // The response repeats the label, so a request without one must fail before it has an effect.
+        getLabel(exchange);
+        return gateway.authorizeTransaction(exchange, getHeader(exchange, "db"));
     }
 
     private static Map<String, Object> formatSuccess(Label label, TransactionStatus status) {

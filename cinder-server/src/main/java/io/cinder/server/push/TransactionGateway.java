@@ -1,5 +1,6 @@
 package io.cinder.server.push;
 
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
@@ -16,12 +17,13 @@ import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.http.HttpExchange;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the steps of two-phase transactions for HTTP handlers, and checks their privileges. Thread-safe; its methods
-/// block.
+/// block unless they return a future.
 public final class TransactionGateway {
     private final Scheduler scheduler;
     private final MetadataClient metadata;
@@ -37,15 +39,22 @@ public final class TransactionGateway {
             HttpExchange exchange, TransactionRequest request, @Nullable Duration idleTimeout) {
         UserAccount account = exchange.getAccount();
         account.checkPrivilege(Privilege.LOAD, request.databaseName(), request.tableName());
-        return awaitStep(() -> transactions.beginTransaction(request, idleTimeout, exchange::isClientConnected));
+        TransactionId previousId = TransactionAddressing.findId(exchange, TransactionAddressing.PREVIOUS_ID_PARAMETER)
+                .orElse(null);
+        return awaitStep(() -> transactions.beginTransaction(request, idleTimeout, previousId));
+    }
+
+    /// Finds the transaction that a request names. The caller checks privileges.
+    CompletableFuture<TransactionStatus> resolveTransaction(HttpExchange exchange, String databaseName) {
+        TransactionSelector selector = TransactionAddressing.readSelector(exchange);
+        return Futures.callOnEventLoop(scheduler, () -> transactions.readStatus(databaseName, selector));
     }
 
     /// Returns the status that the other methods take, if the user may load into the transaction's table.
-    TransactionStatus authorizeTransaction(HttpExchange exchange, String databaseName, TransactionSelector selector) {
+    TransactionStatus authorizeTransaction(HttpExchange exchange, String databaseName) {
         UserAccount account = exchange.getAccount();
         account.checkAnyPrivilege(databaseName);
-        TransactionStatus status =
-                awaitStep(() -> transactions.readStatus(databaseName, selector, exchange::isClientConnected));
+        TransactionStatus status = Futures.awaitResult(resolveTransaction(exchange, databaseName));
         String tableName = metadata.getCachedCatalog()
                 .findTable(status.tableId())
                 .map(TableDescriptor::getName)
@@ -62,13 +71,21 @@ public final class TransactionGateway {
         return awaitStep(() -> transactions.commitTransaction(status));
     }
 
-    /// Returns once the label is free, or throws if the transaction has committed.
-    void rollBackTransaction(UserAccount account, TransactionStatus status) {
-        TransactionStatus closed = awaitStep(() -> transactions.rollBackTransaction(status, account.name()));
+    /// Sends `successBody` once the label is free, or throws if the transaction has committed.
+    ///
+    /// Even a label's first transaction needs its ID: the rollback may be meant for a begin that never arrived.
+    void rollBackTransaction(HttpExchange exchange, TransactionStatus status, Map<String, ?> successBody) {
+        if (!status.isClosed() && TransactionAddressing.namesOnlyLabel(exchange)) {
+            TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
+            return;
+        }
+        String userName = exchange.getAccount().name();
+        TransactionStatus closed = awaitStep(() -> transactions.rollBackTransaction(status, userName));
         if (closed.state() != LabelState.ABORTED) {
             // Not Doris's "transaction [N] is already ...", which its connectors take for a successful abort.
             throw closed.createRefusal("abort");
         }
+        exchange.sendJson(200, successBody);
     }
 
     private <T> T awaitStep(Supplier<CompletableFuture<T>> step) {

@@ -11,7 +11,6 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.format.InputDialect;
 import io.cinder.load.pipeline.InputQueue;
-import io.cinder.load.push.PushMode;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushRequest;
@@ -29,14 +28,14 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Loads one payload as a Flink sink does: it prepares the rows, in one request or several, and commits them later.
-/// Every request goes to a random node.
+/// Every request goes to a random node. It names its transaction by ID, as a request does after a redirect.
 ///
 /// After a failure before the prepare is confirmed, it aborts its label and starts again. After that confirmation it
 /// never sends the rows again, so the commit must succeed whatever happens to the cluster.
@@ -77,7 +76,9 @@ final class TwoPhaseLoad {
 
     private void prepareRows() {
         Futures.addCallback(
-                random.nextBoolean() ? pushRows(PushMode.PREPARE, 0, payload.rowCount()) : prepareInSteps(),
+                random.nextBoolean()
+                        ? pushRows(null, 0, payload.rowCount())
+                        : beginTransaction(null).thenCompose(this::prepareInSteps),
                 scheduler,
                 id -> scheduler.schedule(cluster.drawDuration(MAX_COMMIT_DELAY_MILLIS), () -> {
                     // Until now, the model reports any visible row of the payload as a violation.
@@ -87,32 +88,45 @@ final class TwoPhaseLoad {
                 failure -> retryLater(failure, this::abortLabel));
     }
 
-    private CompletableFuture<TransactionId> prepareInSteps() {
+    private CompletableFuture<TransactionId> beginTransaction(@Nullable TransactionId previousId) {
         var begin = new TransactionRequest(
                 Workload.DATABASE, table.getName(), payload.getLabel(), USER_NAME, OPTIONS.timeout(), LoadSource.PUSH);
+        return callNode(services -> getTransactions(services).beginTransaction(begin, null, previousId))
+                .thenCompose(response -> switch (response.outcome()) {
+                    case OPENED ->
+                        CompletableFuture.completedFuture(response.status().id());
+                    case WRONG_PREVIOUS_ID -> beginTransaction(response.status().id());
+                    case LABEL_HELD -> throw response.status().createRefusal("continue");
+                });
+    }
+
+    private CompletableFuture<TransactionId> prepareInSteps(TransactionId id) {
         int splitRowIndex = random.nextInt(payload.rowCount() + 1);
-        return callNode((services, isWaiting) -> getTransactions(services).beginTransaction(begin, null, isWaiting))
-                .thenAccept(response -> checkStep(response.opened(), response.status()))
-                .thenCompose(_ -> pushRows(PushMode.APPEND, 0, splitRowIndex))
-                .thenCompose(_ -> pushRows(PushMode.APPEND, splitRowIndex, payload.rowCount()))
-                .thenCompose(id -> runStep(
+        return pushRows(id, 0, splitRowIndex)
+                .thenCompose(_ -> pushRows(id, splitRowIndex, payload.rowCount()))
+                .thenCompose(_ -> runStep(
                         new TransactionSelector.ById(id),
                         (steps, status) -> steps.prepareTransaction(status, OPTIONS.preparedTimeout())))
                 .thenApply(status -> {
-                    checkStep(status.state() == LabelState.PREPARED, status);
+                    if (status.state() != LabelState.PREPARED) {
+                        throw status.createRefusal("continue");
+                    }
                     return status.id();
                 });
     }
 
-    private CompletableFuture<TransactionId> pushRows(PushMode mode, int fromRowIndex, int toRowIndex) {
-        return callNode((services, isWaiting) -> {
+    private CompletableFuture<TransactionId> pushRows(
+            @Nullable TransactionId targetId, int fromRowIndex, int toRowIndex) {
+        return callNode(services -> {
                     InputQueue body = services.pushes().createBody(OptionalLong.empty(), () -> {});
                     body.addBytes(
                             ByteBuffer.wrap(
                                     payload.formatCsv(fromRowIndex, toRowIndex).getBytes(UTF_8)),
                             () -> {});
                     body.endInput();
-                    return services.pushes().startPush(request, mode, body, isWaiting);
+                    return targetId == null
+                            ? services.pushes().prepareRows(request, body)
+                            : services.pushes().appendRows(request, body, targetId);
                 })
                 .thenApply(report -> switch (report.outcome()) {
                     case PushOutcome.Pending _ -> requireNonNull(report.transactionId());
@@ -139,10 +153,15 @@ final class TwoPhaseLoad {
                         failure.getCode() == ErrorCode.TRANSACTION_NOT_FOUND ? this::prepareRows : this::abortLabel));
     }
 
-    /// Selects by label, because a run may keep the history for less time than the retries take.
+    /// Selects by label, because a run may keep the history for less time than the retries take. If forced DDL
+    /// has aborted transaction `id`, an abandoned push may hold the label instead.
     private void commitTransaction(TransactionId id) {
         Futures.addCallback(
-                runStep(new TransactionSelector.ByLabel(payload.getLabel()), TwoPhaseTransactions::commitTransaction),
+                runStep(
+                        new TransactionSelector.ByLabel(payload.getLabel()),
+                        (steps, status) -> status.id().equals(id)
+                                ? steps.commitTransaction(status)
+                                : steps.rollBackTransaction(status, USER_NAME)),
                 scheduler,
                 status -> {
                     boolean committed = status.state() == LabelState.VISIBLE;
@@ -182,14 +201,12 @@ final class TwoPhaseLoad {
     private CompletableFuture<TransactionStatus> runStep(
             TransactionSelector selector,
             BiFunction<TwoPhaseTransactions, TransactionStatus, CompletableFuture<TransactionStatus>> step) {
-        return callNode((services, isWaiting) -> getTransactions(services)
-                .readStatus(Workload.DATABASE, selector, isWaiting)
-                .thenCompose(status -> step.apply(getTransactions(services), status)));
+        return callNode(services -> getTransactions(services).readStatus(Workload.DATABASE, selector))
+                .thenCompose(status -> callNode(services -> step.apply(getTransactions(services), status)));
     }
 
     /// A timeout closes the connection, but the request continues on its node. The next ones avoid that node.
-    private <T> CompletableFuture<T> callNode(
-            BiFunction<SimulatedNode.Services, BooleanSupplier, CompletableFuture<T>> call) {
+    private <T> CompletableFuture<T> callNode(Function<SimulatedNode.Services, CompletableFuture<T>> call) {
         SimulatedNode node = cluster.drawElement(cluster.getNodes().stream()
                 .filter(candidate -> !candidate.equals(lastSilentNode))
                 .toList());
@@ -199,8 +216,7 @@ final class TwoPhaseLoad {
             result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, node + " did not answer"));
         });
         Futures.addCallback(
-                node.submitRequest(services -> call.apply(services, () -> !result.isDone()))
-                        .whenComplete((_, _) -> timer.cancel()),
+                node.submitRequest(call).whenComplete((_, _) -> timer.cancel()),
                 scheduler,
                 result::complete,
                 result::completeExceptionally);
@@ -209,12 +225,6 @@ final class TwoPhaseLoad {
 
     private static TwoPhaseTransactions getTransactions(SimulatedNode.Services services) {
         return services.loader().transactions().getTwoPhaseTransactions();
-    }
-
-    private static void checkStep(boolean succeeded, TransactionStatus status) {
-        if (!succeeded) {
-            throw status.createRefusal("continue");
-        }
     }
 
     private void requireTrueAnswer(boolean condition, Object answer) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.RawResponse;
 import io.cinder.tests.harness.TestCluster;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -36,6 +37,16 @@ record TwoPhaseClient(TestCluster cluster, String database) {
         return new RawRequest("PUT", "/api/" + database + "/_stream_load_2pc", headers, ByteBuffer.allocate(0));
     }
 
+    RawRequest createSecondPhase(String operation, String label) {
+        var headers = Map.of("txn_operation", operation, "label", label);
+        return new RawRequest("PUT", "/api/" + database + "/_stream_load_2pc", headers, ByteBuffer.allocate(0));
+    }
+
+    RawRequest createCancel(String label) {
+        return new RawRequest(
+                "POST", "/api/" + database + "/items/_cancel?label=" + label, Map.of(), ByteBuffer.allocate(0));
+    }
+
     /// Returns the response as `status: msg`.
     String sendSecondPhase(int nodeIndex, String operation, long transactionId) {
         JsonNode response = sendRequest(nodeIndex, createSecondPhase(operation, transactionId));
@@ -59,10 +70,18 @@ record TwoPhaseClient(TestCluster cluster, String database) {
                 .asText();
     }
 
+    /// Follows redirects, as the connectors do.
     JsonNode sendRequest(int nodeIndex, RawRequest request) {
-        return cluster.sendRequest(nodeIndex, request)
-                .requireSuccess(request.target())
-                .parseJson();
+        return followRedirects(nodeIndex, request, cluster.sendRequest(nodeIndex, request));
+    }
+
+    JsonNode followRedirects(int nodeIndex, RawRequest request, RawResponse response) {
+        if (response.status() == 307) {
+            String location = response.parseJson().get("Location").asText();
+            return sendRequest(
+                    nodeIndex, new RawRequest(request.method(), location, request.headers(), request.body()));
+        }
+        return response.requireSuccess(request.target()).parseJson();
     }
 
     String getLabelState(String label) {

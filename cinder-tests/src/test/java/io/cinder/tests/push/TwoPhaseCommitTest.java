@@ -10,10 +10,8 @@ import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
-import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -164,13 +162,7 @@ class TwoPhaseCommitTest {
     @Test
     void freesLabelOnCancelAndOnEachTimeout() {
         client.sendStep(0, "begin", "cancelled");
-        client.sendRequest(
-                1,
-                new RawRequest(
-                        "POST",
-                        "/api/" + client.database() + "/items/_cancel?label=cancelled",
-                        Map.of(),
-                        ByteBuffer.allocate(0)));
+        client.sendRequest(1, client.createCancel("cancelled"));
         client.sendRequest(0, client.createStep("begin", "idle", "").withHeader("idle_transaction_timeout", "1"));
         client.sendRequest(0, client.createStep("begin", "slow", "").withHeader("timeout", "1"));
         client.sendStep(0, "begin", "prepared");

@@ -3,10 +3,10 @@ package io.cinder.tests.push;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RawResponse;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
-import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -20,25 +20,29 @@ class TwoPhaseCrashTest {
     });
 
     @Test
-    void ignoresAbandonedRollbackThatResumesAfterItsLabelIsReused() {
+    void refusesLoadThatWaitedOnPausedNodeWhileItsLabelWasReused() {
         TwoPhaseClient client = TwoPhaseClient.createWithTable(cluster);
         LocalProcess pausedNode = cluster.getNodes().get(2);
+        RawRequest load = client.createStep("load", "a", Batches.formatRows(1, Batches.ROW_COUNT));
         client.sendStep(2, "begin", "a");
         pausedNode.pause();
-        assertThat(pausedNode
-                        .getHttpClient()
-                        .sendRequest(client.createStep("rollback", "a", ""), Duration.ofMillis(200))
-                        .status())
-                .isEqualTo(RawResponse.NO_STATUS);
-        client.sendStep(0, "rollback", "a");
-        client.sendStep(0, "begin", "a");
-        client.loadBatch(0, "a", 1);
-        assertThat(client.sendStep(0, "prepare", "a")).isEqualTo("OK");
 
-        pausedNode.resume();
+        RawResponse response = pausedNode
+                .getHttpClient()
+                .sendInTwoParts(
+                        load,
+                        0,
+                        () -> {
+                            client.sendStep(0, "rollback", "a");
+                            client.sendStep(0, "begin", "a");
+                            assertThat(client.loadBatch(1, "a", 1)).isEqualTo("OK");
+                            pausedNode.resume();
+                            return true;
+                        },
+                        TestCluster.TIMEOUT);
 
-        // This query takes more round trips than the rollback that arrived before it.
-        assertThat(Batches.readBatchIds(cluster, client.database(), 2, 0)).isEmpty();
+        assertThat(client.followRedirects(2, load, response).get("Message").asText())
+                .contains("cannot confirm");
         assertThat(client.sendStep(2, "commit", "a")).isEqualTo("OK");
         assertThat(client.readBatchIds()).containsExactly(1);
     }

@@ -1,0 +1,69 @@
+package io.cinder.server.push;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.twophase.TransactionSelector;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.server.http.HttpExchange;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Optional;
+
+/// Reads which transaction a request names, and makes a client replace a label with an ID.
+///
+/// A request that names a label may have been delayed until its client reused the label. The answer to it is therefore
+/// a redirect that adds the ID of the label's current transaction. Only a client that still waits follows a redirect,
+/// whatever a proxy does with its connection, and a request with an ID is harmless after any delay.
+final class TransactionAddressing {
+    static final String ID_PARAMETER = "txn_id";
+    static final String PREVIOUS_ID_PARAMETER = "previous_txn_id";
+    private static final int TEMPORARY_REDIRECT = 307;
+
+    private TransactionAddressing() {}
+
+    static TransactionSelector readSelector(HttpExchange exchange) {
+        return findId(exchange, ID_PARAMETER)
+                .<TransactionSelector>map(TransactionSelector.ById::new)
+                .or(() -> findParameter(exchange, "label").map(Label::parse).map(TransactionSelector.ByLabel::new))
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.INVALID_OPTION, "The header 'txn_id' or 'label' is required"));
+    }
+
+    static boolean namesOnlyLabel(HttpExchange exchange) {
+        return findParameter(exchange, ID_PARAMETER).isEmpty();
+    }
+
+    /// Returns whether the request may be meant for an earlier transaction with the label of `status`.
+    static boolean isAmbiguous(HttpExchange exchange, TransactionStatus status) {
+        return namesOnlyLabel(exchange) && status.holdsReusedLabel();
+    }
+
+    static Optional<TransactionId> findId(HttpExchange exchange, String name) {
+        return findParameter(exchange, name).map(text -> {
+            Long id = Longs.tryParse(text);
+            if (id == null) {
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION, "Invalid option %s='%s': expected an integer".formatted(name, text));
+            }
+            return new TransactionId(id);
+        });
+    }
+
+    /// The body is for a client that follows no redirects.
+    static void sendRedirect(HttpExchange exchange, String parameterName, TransactionId id) {
+        String location = "%s?%s=%s".formatted(exchange.getRawPath(), parameterName, id);
+        String message =
+                "The label may name another transaction by now, so nothing was done. Follow the redirect, as with curl --location, or send the header '%s: %s'"
+                        .formatted(parameterName, id);
+        exchange.setResponseHeader(HttpHeaderNames.LOCATION, location);
+        exchange.sendJson(
+                TEMPORARY_REDIRECT, ImmutableMap.of("Status", "FAILED", "Message", message, "Location", location));
+    }
+
+    private static Optional<String> findParameter(HttpExchange exchange, String name) {
+        return exchange.findQueryParameter(name).or(() -> exchange.findHeader(name));
+    }
+}

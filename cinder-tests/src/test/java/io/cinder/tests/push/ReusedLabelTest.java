@@ -1,0 +1,105 @@
+package io.cinder.tests.push;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.RawResponse;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Sends the requests of an earlier transaction after its label was reused. Their connections stay open, as behind a
+/// proxy that hides the disconnect of a client.
+@ExtendWith(SharedCluster.class)
+class ReusedLabelTest {
+    private static final String LABEL = Batches.getLabel(1);
+
+    private final TestCluster cluster;
+    private final TwoPhaseClient client;
+
+    ReusedLabelTest(TestCluster cluster) {
+        this.cluster = cluster;
+        this.client = TwoPhaseClient.createWithTable(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "prepare", "commit", "rollback"})
+    void ignoresAbandonedRequestOfEarlierTransaction(String step) {
+        beginTwice();
+        assertThat(client.loadBatch(1, LABEL, 1)).isEqualTo("OK");
+
+        abandonRequest(client.createStep(step, LABEL, Batches.formatRows(1, Batches.ROW_COUNT)));
+
+        assertThat(client.loadBatch(2, LABEL, 2)).isEqualTo("OK");
+        assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void keepsFirstPreparedTransactionAfterAbandonedRollbacks() {
+        long id = client.precommitBatch(0, 1);
+
+        abandonRequest(client.createStep("rollback", LABEL, ""));
+        abandonRequest(client.createCancel(LABEL));
+        abandonRequest(client.createSecondPhase("abort", LABEL));
+
+        assertThat(client.sendSecondPhase(1, "commit", id)).startsWith("Success");
+    }
+
+    @Test
+    void opensNoReplacementForAbortedTransactionOnAbandonedBegin() {
+        client.sendStep(0, "begin", LABEL);
+        client.loadBatch(1, LABEL, 1);
+        client.sendRequest(1, client.createCancel(LABEL));
+
+        abandonRequest(client.createStep("begin", LABEL, ""));
+
+        assertThat(client.loadBatch(2, LABEL, 2)).isEqualTo("FAILED");
+        assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("FAILED");
+    }
+
+    @Test
+    void refusesLoadByLabelFromAnotherHostButAcceptsItsId() {
+        long id = beginTwice();
+        RawRequest load = client.createStep("load", LABEL, Batches.formatRows(1, Batches.ROW_COUNT))
+                .withHeader("X-Forwarded-For", "192.0.2.7");
+
+        assertThat(client.sendRequest(1, load).get("Message").asText()).contains("192.0.2.7", "txn_id");
+        client.sendRequest(1, load.withHeader("txn_id", Long.toString(id)));
+
+        assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit", "abort"})
+    void requiresIdInDorisInterfaceOnceLabelIsReused(String operation) {
+        client.precommitBatch(0, 1);
+        client.sendRequest(1, client.createSecondPhase("abort", LABEL));
+        long id = client.precommitBatch(2, 1);
+
+        assertThat(client.sendRequest(3, client.createSecondPhase(operation, LABEL))
+                        .get("msg")
+                        .asText())
+                .contains("txn_id");
+        assertThat(client.getLabelState(LABEL)).isEqualTo("PREPARED");
+        assertThat(client.sendSecondPhase(0, operation, id)).startsWith("Success");
+    }
+
+    /// Returns the ID of the second transaction.
+    private long beginTwice() {
+        client.sendStep(0, "begin", LABEL);
+        client.sendStep(1, "rollback", LABEL);
+        return client.sendRequest(2, client.createStep("begin", LABEL, ""))
+                .get("TxnId")
+                .asLong();
+    }
+
+    /// Delivers `request` and discards its response.
+    private void abandonRequest(RawRequest request) {
+        assertThat(cluster.sendRequest(0, request).status()).isNotEqualTo(RawResponse.NO_STATUS);
+    }
+}
