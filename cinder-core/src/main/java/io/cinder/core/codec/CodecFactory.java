@@ -10,6 +10,7 @@ import io.cinder.core.codec.ContainerCodecs.MapCodec;
 import io.cinder.core.codec.ContainerCodecs.NullableCodec;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -63,12 +64,11 @@ final class CodecFactory {
     }
 
     private ValueCodec createRecordCodec(Class<?> type) {
-        RecordAccess access = RecordAccess.of(type);
-        List<AnnotatedType> componentTypes = access.getComponentTypes();
-        var componentCodecs = new ValueCodec[componentTypes.size()];
-        var codec = new ComponentsCodec(access, componentCodecs);
+        RecordComponent[] components = type.getRecordComponents();
+        var componentCodecs = new ValueCodec[components.length];
+        var codec = new ComponentsCodec(type, componentCodecs);
         recordCodecs.put(type, codec);
-        Arrays.setAll(componentCodecs, index -> createComponentCodec(componentTypes.get(index)));
+        Arrays.setAll(componentCodecs, index -> createComponentCodec(components[index].getAnnotatedType()));
         return codec;
     }
 

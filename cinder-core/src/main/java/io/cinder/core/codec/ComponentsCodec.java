@@ -6,36 +6,50 @@ import org.jspecify.annotations.Nullable;
 
 /// Encodes one record class as the sequence of its components.
 final class ComponentsCodec implements ValueCodec {
-
-    private final RecordAccess access;
+    private final Class<?> type;
+    private final boolean isIdentifier;
     private final ValueCodec[] componentCodecs;
 
+    /// Generated on first use, because a process uses few of the records for which it derives codecs. A race is
+    /// harmless: every thread gets the same object, which has no fields.
+    private @Nullable RecordAccess cachedAccess;
+
     /// @param componentCodecs filled by the caller afterwards, so that a component can refer to this codec
-    ComponentsCodec(RecordAccess access, ValueCodec[] componentCodecs) {
-        this.access = access;
+    ComponentsCodec(Class<?> type, ValueCodec[] componentCodecs) {
+        this.type = type;
+        this.isIdentifier = AccessGenerator.isIdentifier(type);
         this.componentCodecs = componentCodecs;
     }
 
     @Override
     public void writeValue(ValueWriter writer, @Nullable Object value) {
         requireNonNull(value, "A record is null, but is not @Nullable");
-        if (access.isIdentifier()) {
-            access.writeComponents(componentCodecs, writer, value);
+        if (isIdentifier) {
+            getAccess().writeComponents(componentCodecs, writer, value);
             return;
         }
-        ValueWriter.Region region = writer.beginRegion();
-        access.writeComponents(componentCodecs, writer, value);
-        writer.endRegion(region);
+        int regionOffset = writer.beginRegion();
+        getAccess().writeComponents(componentCodecs, writer, value);
+        writer.endRegion(regionOffset);
     }
 
     @Override
     public Object readValue(ValueReader reader) {
-        if (access.isIdentifier()) {
-            return access.readComponents(componentCodecs, reader);
+        if (isIdentifier) {
+            return getAccess().readComponents(componentCodecs, reader);
         }
         int outerLimit = reader.beginRegion();
-        Object value = access.readComponents(componentCodecs, reader);
+        Object value = getAccess().readComponents(componentCodecs, reader);
         reader.endRegion(outerLimit);
         return value;
+    }
+
+    private RecordAccess getAccess() {
+        RecordAccess access = cachedAccess;
+        if (access == null) {
+            access = RecordAccess.of(type);
+            cachedAccess = access;
+        }
+        return access;
     }
 }

@@ -66,7 +66,7 @@ public final class RecordCodec<T> {
         return decode(ByteBuffer.wrap(bytes));
     }
 
-    /// Decodes all remaining bytes without moving the position. `ByteBuffer` components are slices of `bytes`.
+    /// Decodes all remaining bytes without moving the position. `ByteBuffer` components share the array of `bytes`.
     ///
     /// @throws CinderException with `CORRUPT_DATA` if the bytes are not one encoded value
     public T decode(ByteBuffer bytes) {

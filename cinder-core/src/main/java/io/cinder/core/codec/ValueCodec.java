@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Encodes the values of one type. Every encoded value has at least one byte.
-interface ValueCodec {
+public interface ValueCodec {
     void writeValue(ValueWriter writer, @Nullable Object value);
 
     @Nullable

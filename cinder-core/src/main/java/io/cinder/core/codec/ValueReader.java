@@ -4,35 +4,45 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /// The input of one decoding. It checks each length against the remaining bytes before anything is allocated.
-final class ValueReader {
+public final class ValueReader {
     /// Keeps malformed input for a recursive type from overflowing the stack.
     private static final int MAX_DEPTH = 500;
 
     /// Zero bytes decode to the default of every type that has one. A UUID needs the most.
     private static final int MAX_DEFAULT_VALUE_BYTES = 16;
 
-    private final ByteBuffer input;
+    private final byte[] bytes;
+    private int position;
+    private int limit;
     private int depth;
 
-    ValueReader(ByteBuffer bytes) {
-        input = bytes.slice();
+    ValueReader(ByteBuffer input) {
+        if (input.hasArray()) {
+            bytes = input.array();
+            position = input.arrayOffset() + input.position();
+        } else {
+            bytes = new byte[input.remaining()];
+            input.get(input.position(), bytes);
+        }
+        limit = position + input.remaining();
     }
 
     boolean hasRemaining() {
-        return input.hasRemaining();
+        return position < limit;
     }
 
     /// Returns this reader or, if the record has no further component, one that yields a default value.
-    ValueReader selectComponentSource() {
+    public ValueReader selectComponentSource() {
         return hasRemaining() ? this : new ValueReader(ByteBuffer.allocate(MAX_DEFAULT_VALUE_BYTES));
     }
 
     long readUnsigned() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte next = input.get();
+            byte next = readByte();
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
                 return value;
@@ -41,45 +51,43 @@ final class ValueReader {
         throw new IllegalArgumentException("varint is longer than 64 bits");
     }
 
-    long readSigned() {
+    public long readSigned() {
         long zigzag = readUnsigned();
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 
-    int readInt() {
+    public int readInt() {
         return Math.toIntExact(readSigned());
     }
 
     long readFixedLong() {
-        return input.getLong();
+        long value = ByteBuffer.wrap(bytes, position, limit - position).getLong();
+        position += Long.BYTES;
+        return value;
     }
 
     /// Reads a count of bytes, or of elements that have at least one byte each.
     int readCount() {
         long count = readUnsigned();
+        int remainingBytes = limit - position;
         checkArgument(
-                count >= 0 && count <= input.remaining(),
-                "count=%s exceeds remainingBytes=%s",
-                count,
-                input.remaining());
+                count >= 0 && count <= remainingBytes, "count=%s exceeds remainingBytes=%s", count, remainingBytes);
         return (int) count;
     }
 
     String readString() {
-        return new String(readBytes(), UTF_8);
+        int offset = skipBytes();
+        return new String(bytes, offset, position - offset, UTF_8);
     }
 
     byte[] readBytes() {
-        byte[] bytes = new byte[readCount()];
-        input.get(bytes);
-        return bytes;
+        int offset = skipBytes();
+        return Arrays.copyOfRange(bytes, offset, position);
     }
 
     ByteBuffer readBuffer() {
-        int lengthBytes = readCount();
-        ByteBuffer slice = input.slice(input.position(), lengthBytes);
-        input.position(input.position() + lengthBytes);
-        return slice;
+        int offset = skipBytes();
+        return ByteBuffer.wrap(bytes).slice(offset, position - offset);
     }
 
     /// Limits reading to a length-prefixed region, and returns the argument for [#endRegion].
@@ -87,14 +95,29 @@ final class ValueReader {
         depth++;
         checkArgument(depth <= MAX_DEPTH, "nesting exceeds maxDepth=%s", MAX_DEPTH);
         int lengthBytes = readCount();
-        int outerLimit = input.limit();
-        input.limit(input.position() + lengthBytes);
+        int outerLimit = limit;
+        limit = position + lengthBytes;
         return outerLimit;
     }
 
     /// Skips the rest of the region.
     void endRegion(int outerLimit) {
         depth--;
-        input.position(input.limit()).limit(outerLimit);
+        position = limit;
+        limit = outerLimit;
+    }
+
+    /// Moves past a length and that many bytes, and returns the offset of those bytes.
+    private int skipBytes() {
+        int lengthBytes = readCount();
+        position += lengthBytes;
+        return position - lengthBytes;
+    }
+
+    private byte readByte() {
+        if (position == limit) {
+            throw new IllegalArgumentException("the input ends within a value");
+        }
+        return bytes[position++];
     }
 }

@@ -8,21 +8,17 @@ import java.util.Arrays;
 import java.util.List;
 
 /// The output of one encoding: a growing array, and the large buffers that belong between its bytes.
-final class ValueWriter {
+public final class ValueWriter {
     /// Below this size, a copy costs less than another element of a gathering write.
     private static final int MIN_SHARED_BUFFER_BYTES = 4096;
     private static final int MAX_VARINT_BYTES = 10;
 
     private record SharedBuffer(int offset, ByteBuffer buffer) {}
 
-    /// The start of a length-prefixed region.
-    record Region(int offset, long sharedBytes) {}
-
     private final boolean sharesLargeBuffers;
     private final List<SharedBuffer> sharedBuffers = new ArrayList<>();
     private byte[] bytes = new byte[128];
     private int sizeBytes;
-    private long sharedBytes;
 
     ValueWriter(boolean sharesLargeBuffers) {
         this.sharesLargeBuffers = sharesLargeBuffers;
@@ -33,7 +29,7 @@ final class ValueWriter {
         sizeBytes = putVarint(sizeBytes, value);
     }
 
-    void writeSigned(long value) {
+    public void writeSigned(long value) {
         writeUnsigned((value << 1) ^ (value >> 63));
     }
 
@@ -49,41 +45,45 @@ final class ValueWriter {
 
     void writeBytes(byte[] value) {
         writeUnsigned(value.length);
-        copyBuffer(ByteBuffer.wrap(value));
+        reserveBytes(value.length);
+        System.arraycopy(value, 0, bytes, sizeBytes, value.length);
+        sizeBytes += value.length;
     }
 
     void writeBuffer(ByteBuffer value) {
         writeUnsigned(value.remaining());
         if (sharesLargeBuffers && value.remaining() >= MIN_SHARED_BUFFER_BYTES) {
             sharedBuffers.add(new SharedBuffer(sizeBytes, value.slice()));
-            sharedBytes += value.remaining();
+
         } else {
             copyBuffer(value);
         }
     }
 
-    /// Reserves one byte for the length, which is enough for most records.
-    Region beginRegion() {
-        writeUnsigned(0);
-        return new Region(sizeBytes, sharedBytes);
+    /// Starts a length-prefixed region and returns its offset. It reserves one byte, which is enough for most lengths.
+    int beginRegion() {
+        reserveBytes(1);
+        return ++sizeBytes;
     }
 
-    void endRegion(Region region) {
-        int copiedBytes = sizeBytes - region.offset();
-        long lengthBytes = copiedBytes + sharedBytes - region.sharedBytes();
+    void endRegion(int regionOffset) {
+        int copiedBytes = sizeBytes - regionOffset;
+        long lengthBytes = copiedBytes;
+        int firstSharedIndex = sharedBuffers.size();
+        while (firstSharedIndex > 0 && sharedBuffers.get(firstSharedIndex - 1).offset() > regionOffset) {
+            lengthBytes += sharedBuffers.get(--firstSharedIndex).buffer().remaining();
+        }
         int shiftBytes = (63 - Long.numberOfLeadingZeros(lengthBytes | 1)) / 7;
         if (shiftBytes > 0) {
             reserveBytes(shiftBytes);
-            System.arraycopy(bytes, region.offset(), bytes, region.offset() + shiftBytes, copiedBytes);
+            System.arraycopy(bytes, regionOffset, bytes, regionOffset + shiftBytes, copiedBytes);
             sizeBytes += shiftBytes;
-            for (int index = sharedBuffers.size() - 1;
-                    index >= 0 && sharedBuffers.get(index).offset() > region.offset();
-                    index--) {
+            for (int index = firstSharedIndex; index < sharedBuffers.size(); index++) {
                 SharedBuffer shared = sharedBuffers.get(index);
                 sharedBuffers.set(index, new SharedBuffer(shared.offset() + shiftBytes, shared.buffer()));
             }
         }
-        putVarint(region.offset() - 1, lengthBytes);
+        putVarint(regionOffset - 1, lengthBytes);
     }
 
     byte[] toByteArray() {
