@@ -51,6 +51,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final RaftNodeImpl node;
     private final RaftReceiver receiver;
     private final LogCompactor compactor;
+    private final NotificationDelayer notifications;
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     private LogPosition minimumPosition;
     private int loggedTerm;
@@ -69,6 +70,7 @@ final class RaftSession implements RaftExecutor.Listener {
         this.storeGeneration = context.environment().random().nextLong();
         this.timing = new RaftTiming(context.getScheduler());
         this.executor = new RaftExecutor(context.getScheduler(), this);
+        this.notifications = new NotificationDelayer(context.getScheduler(), context.rpc()::send);
         this.stateMachine = new StateMachineAdapter(
                 context, storage, executor, this::hasEstablishedLeadership, this::onEntryApplied);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
@@ -108,8 +110,9 @@ final class RaftSession implements RaftExecutor.Listener {
     /// MicroRaft shares one round of heartbeats among all calls that arrive during the previous round.
     CompletableFuture<Object> confirmLeadership() {
         return trackCall(
-                node.query(Empty.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
-                ErrorCode.NOT_LEADER);
+                        node.query(Empty.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+                        ErrorCode.NOT_LEADER)
+                .whenComplete((_, _) -> notifications.recordRead(node.state().commitIndex()));
     }
 
     /// Returns the result of `call`, which fails with `interruptionCode` if the leadership or the session ends first.
@@ -256,7 +259,7 @@ final class RaftSession implements RaftExecutor.Listener {
                     storage.getIncarnations(),
                     message.getTerm(),
                     payload);
-            context.rpc().send(target.address(), envelope);
+            notifications.sendEnvelope(target.address(), envelope);
         }
 
         @Override

@@ -59,7 +59,7 @@ class LeadershipTest {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
         for (int round = 0; round < 20; round++) {
             group.commitEntries(1);
-            simulation.runFor(Duration.ofMillis(5));
+            simulation.runFor(NotificationDelayer.MAX_DELAY.plusMillis(5));
             assertThat(group.getMembers()).extracting(Member::getAppliedIndex).containsOnly(group.getCommitIndex());
         }
     }
