@@ -22,6 +22,7 @@ import io.cinder.coordinator.replication.ReplicaMoves;
 import io.cinder.coordinator.replication.TabletRemover;
 import io.cinder.coordinator.routine.RoutineLoadJobs;
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.LayoutCondition;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.QuorumCheck;
@@ -48,6 +49,7 @@ record ClusterState(
         BindingRecords bindingRecords,
         LabelTable labels,
         OpenTransactions transactions,
+        TransactionCommands transactionCommands,
         TransactionHistory history,
         RoutineLoadJobs routineLoads,
         TransactionReaper reaper,
@@ -82,6 +84,7 @@ record ClusterState(
         new CatalogCommands(catalog, tablets, allocator, conflicts).registerHandlers(handlers);
         var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions);
         transactionCommands.registerHandlers(handlers);
+        new DeferredBeginCommands(store, nodes, catalog, transactions).registerHandlers(handlers, committer, history);
         var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
         new TwoPhaseCommands(nodes, transactionCommands, statuses).registerHandlers(handlers);
         var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets);
@@ -108,6 +111,7 @@ record ClusterState(
                 bindingRecords,
                 labels,
                 transactions,
+                transactionCommands,
                 history,
                 routineLoads,
                 reaper,

@@ -20,6 +20,7 @@ import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transaction.ReserveTransaction;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +79,9 @@ public final class Coordinator {
                         () -> getLeaderTerm().getBatcher())
                 .start();
         rpc.registerHandler(PollPublishes.class, polls::pollEvents);
+        rpc.registerHandler(
+                ReserveTransaction.class,
+                request -> getLeaderTerm().getReservations().reserveTransaction(request));
         rpc.registerHandler(
                 PollRoutineTasks.class,
                 request -> CompletableFuture.completedFuture(getLeaderTerm().pollRoutineTasks(request)));

@@ -19,6 +19,7 @@ import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
+import io.cinder.coordinator.transaction.ReservationService;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
@@ -45,6 +46,7 @@ final class LeaderTerm {
     private final ClusterState state;
     private final IsolationMonitor isolationMonitor;
     private final CommandBatcher batcher;
+    private final ReservationService reservations;
     private final HeartbeatTracker heartbeats;
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
@@ -64,11 +66,9 @@ final class LeaderTerm {
         this.log = log;
         this.state = state;
         this.isolationMonitor = isolationMonitor;
-        this.batcher = new CommandBatcher(
-                environment,
-                log,
-                state.processor(),
-                () -> state.transactions().getTransactions().size());
+        this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningTransactions);
+        this.reservations = new ReservationService(
+                environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
         this.heartbeats = new HeartbeatTracker(state.nodes());
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
@@ -121,6 +121,10 @@ final class LeaderTerm {
         return batcher;
     }
 
+    ReservationService getReservations() {
+        return reservations;
+    }
+
     Heartbeat.Response recordHeartbeat(Heartbeat heartbeat) {
         boolean needsAllGaps = heartbeats.recordHeartbeat(heartbeat, batcher.getLogTimeMillis());
         isolationMonitor.recordHeartbeat();
@@ -147,6 +151,10 @@ final class LeaderTerm {
 
     ListRoutineTasks.Response listRoutineTasks() {
         return routineTasks.listTasks();
+    }
+
+    private int countRunningTransactions() {
+        return state.transactions().getTransactions().size() + reservations.countDeferredTransactions();
     }
 
     private void schedulePass(LeaderTask task) {

@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param featureLevel the cluster feature level under which the commands are applied
 /// @param proposedClusterId becomes the cluster ID if this is the first entry; null once the leader knows the ID
-/// @param logTimeMillis see [EntryStamp]
+/// @param logTimeMillis see [EntryStamp], also for `leaderStartIndex`
 record CommandBatch(
         int featureLevel,
         @Nullable UUID proposedClusterId,
         long epochMillis,
         long logTimeMillis,
-        List<byte[]> encodedCommands) {
+        List<byte[]> encodedCommands,
+        long leaderStartIndex) {
     private static final byte FORMAT_VERSION = 1;
     private static final RecordCodec<CommandBatch> CODEC = RecordCodec.of(CommandBatch.class);
 

@@ -3,9 +3,9 @@ package io.cinder.coordinator.machine;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.Command;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,11 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /// Packs concurrent commands into shared log entries, for one term as leader. Confined to the event loop.
 ///
 /// Commands accumulate while earlier entries are being replicated. An entry costs every member an fsync and several
-/// messages, so entries are also spaced while other transactions are open. A lone client is never delayed.
+/// messages, so entries are also spaced while other transactions run. A lone client is never delayed.
 public final class CommandBatcher {
     /// Enough to overlap one entry's fsync with the next ones' transfer, and few enough to batch under load.
     private static final int MAX_ENTRIES_IN_FLIGHT = 4;
@@ -33,9 +34,9 @@ public final class CommandBatcher {
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
     /// The least time between entries for each further open transaction, whose commit may share the next entry.
-    private static final long INTERVAL_MILLIS_PER_TRANSACTION = 1;
+    private static final long INTERVAL_MILLIS_PER_TRANSACTION = 2;
 
-    /// Limits a busy group to about 200 entries a second, and adds at most 10 ms to a push.
+    /// Limits a busy group to about 100 entries a second, and adds at most 10 ms to a push.
     private static final int MAX_COUNTED_TRANSACTIONS = 5;
 
     private record Submission(byte[] encodedCommand, CompletableFuture<Object> response) {}
@@ -43,23 +44,29 @@ public final class CommandBatcher {
     private final Environment environment;
     private final ReplicatedLog log;
     private final CommandProcessor processor;
-    private final IntSupplier openTransactionCount;
+    private final IntSupplier runningTransactionCount;
+    private final long startIndex;
     private final long startNanos;
     private final long startLogTimeMillis;
     private final Queue<Submission> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long lastAppendNanos;
     private int inFlightEntryCount;
-    private boolean flushScheduled;
+    private boolean flushQueued;
+    private @Nullable Cancellable flushTimer;
 
     public CommandBatcher(
-            Environment environment, ReplicatedLog log, CommandProcessor processor, IntSupplier openTransactionCount) {
+            Environment environment,
+            ReplicatedLog log,
+            CommandProcessor processor,
+            IntSupplier runningTransactionCount) {
         this.environment = environment;
         this.log = log;
         this.processor = processor;
+        this.startIndex = processor.getStore().getLogIndex();
         this.startNanos = environment.scheduler().getNanoTime();
         this.lastAppendNanos = startNanos;
-        this.openTransactionCount = openTransactionCount;
+        this.runningTransactionCount = runningTransactionCount;
         this.startLogTimeMillis = processor.getStore().getLogTimeMillis();
     }
 
@@ -84,27 +91,38 @@ public final class CommandBatcher {
     }
 
     private void scheduleFlush() {
-        if (flushScheduled || !canAppendEntry()) {
+        if (flushQueued || !canAppendEntry()) {
             return;
         }
-        flushScheduled = true;
-        Scheduler scheduler = environment.scheduler();
-        Duration delay = Duration.ofMillis(INTERVAL_MILLIS_PER_TRANSACTION
-                        * Math.clamp(openTransactionCount.getAsInt() - 1L, 0, MAX_COUNTED_TRANSACTIONS))
-                .minusNanos(scheduler.getNanoTime() - lastAppendNanos);
-        if (delay.isPositive()) {
-            scheduler.schedule(delay, this::flushQueue);
-        } else {
-            scheduler.execute(this::flushQueue);
+        Duration delay = computeFlushDelay();
+        if (!delay.isPositive()) {
+            flushQueued = true;
+            environment.scheduler().execute(this::flushQueue);
+        } else if (flushTimer == null) {
+            flushTimer = environment.scheduler().schedule(delay, this::flushQueue);
         }
     }
 
+    private Duration computeFlushDelay() {
+        int runningCount = runningTransactionCount.getAsInt();
+        if (queue.size() >= runningCount) {
+            return Duration.ZERO;
+        }
+        return Duration.ofMillis(INTERVAL_MILLIS_PER_TRANSACTION * Math.min(runningCount - 1, MAX_COUNTED_TRANSACTIONS))
+                .minusNanos(environment.scheduler().getNanoTime() - lastAppendNanos);
+    }
+
     private void flushQueue() {
+        if (flushTimer != null) {
+            flushTimer.cancel();
+            flushTimer = null;
+        }
+        flushQueued = true;
         lastAppendNanos = environment.scheduler().getNanoTime();
         while (canAppendEntry()) {
             appendEntry(takeSubmissions());
         }
-        flushScheduled = false;
+        flushQueued = false;
     }
 
     private boolean canAppendEntry() {
@@ -130,7 +148,8 @@ public final class CommandBatcher {
                 store.findClusterIdentity().isPresent() ? null : new UUID(random.nextLong(), random.nextLong()),
                 environment.wallClock().millis(),
                 getLogTimeMillis(),
-                submissions.stream().map(Submission::encodedCommand).toList());
+                submissions.stream().map(Submission::encodedCommand).toList(),
+                startIndex);
         inFlightEntryCount++;
         Futures.addCallback(
                 log.appendEntry(batch.encodeEntry()),

@@ -70,7 +70,8 @@ public final class CommandProcessor {
                 null,
                 stamp.epochMillis(),
                 stamp.logTimeMillis(),
-                List.of(encodeCommand(command)));
+                List.of(encodeCommand(command)),
+                store.getLogIndex());
         applyEntry(logIndex, batch.encodeEntry());
     }
 

@@ -5,4 +5,5 @@ package io.cinder.coordinator.machine;
 /// @param epochMillis the leader's wall clock, only for display
 /// @param logTimeMillis the sum of the monotonic time that all leaders have measured. Every expiry uses it, so a
 ///     jump of a wall clock expires nothing. It stands still while there is no leader.
-public record EntryStamp(long logIndex, long epochMillis, long logTimeMillis) {}
+/// @param leaderStartIndex the index of the last entry that the leader had applied when its term began
+public record EntryStamp(long logIndex, long epochMillis, long logTimeMillis, long leaderStartIndex) {}

@@ -27,8 +27,7 @@ public final class HandlerRegistry {
     ///
     /// To refuse the command, the handler throws a `CinderException` before it changes anything.
     public <R, C extends Command<R>> void addCommand(Class<C> type, Function<C, R> handler) {
-        addHandler(type, handler);
-        commandTypes.add(type);
+        addInternalFunction(type, handler);
         endpoints.add(service -> service.serveCommand(type));
     }
 
@@ -41,7 +40,12 @@ public final class HandlerRegistry {
     ///
     /// The state may have changed since the task decided, so the handler checks the decision again.
     public <C extends Command<Empty>> void addInternalCommand(Class<C> type, Consumer<C> handler) {
-        addHandler(type, returnEmpty(handler));
+        addInternalFunction(type, returnEmpty(handler));
+    }
+
+    /// Like [#addInternalCommand], for a command with a response.
+    public <R, C extends Command<R>> void addInternalFunction(Class<C> type, Function<C, R> handler) {
+        addHandler(type, handler);
         commandTypes.add(type);
     }
 

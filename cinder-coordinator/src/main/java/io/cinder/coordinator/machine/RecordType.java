@@ -19,6 +19,7 @@ public enum RecordType {
     LABEL_INDEX(13, KeyValueStore.Keyspace.HISTORY),
     BINDING(14, KeyValueStore.Keyspace.HISTORY),
     EPOCH_VERSIONS(15, KeyValueStore.Keyspace.STATE),
+    ID_RESERVATION(19, KeyValueStore.Keyspace.STATE),
     FILE_LOAD(50, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_SPLIT(51, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_STATUS(52, KeyValueStore.Keyspace.STATE),

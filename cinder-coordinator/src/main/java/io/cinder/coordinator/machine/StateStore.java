@@ -60,7 +60,7 @@ public final class StateStore {
 
     /// Returns the stamp of the entry that is being applied or, between entries, of the last one.
     public EntryStamp getStamp() {
-        return header == null ? new EntryStamp(0, 0, 0) : header.stamp();
+        return header == null ? new EntryStamp(0, 0, 0, 0) : header.stamp();
     }
 
     public long getLogIndex() {
@@ -105,7 +105,11 @@ public final class StateStore {
     void beginEntry(long logIndex, CommandBatch batch) {
         checkState(logIndex > getLogIndex(), "logIndex=%s does not exceed appliedIndex=%s", logIndex, getLogIndex());
         checkFeatureLevel(batch.featureLevel());
-        var stamp = new EntryStamp(logIndex, batch.epochMillis(), Math.max(batch.logTimeMillis(), getLogTimeMillis()));
+        var stamp = new EntryStamp(
+                logIndex,
+                batch.epochMillis(),
+                Math.max(batch.logTimeMillis(), getLogTimeMillis()),
+                batch.leaderStartIndex());
         header = header == null
                 ? new Header(
                         new ClusterIdentity(requireNonNull(batch.proposedClusterId()), 0), batch.featureLevel(), stamp)

@@ -10,7 +10,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
-import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
@@ -25,10 +24,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +48,9 @@ public final class OpenTransactions {
 
     private final StateStore store;
     private final StoredMap<OpenTransaction> storedTransactions;
-    private final StoredCounter transactionIds;
+    private final TransactionIds ids;
 
-    /// In the order of their IDs.
-    private final Map<TransactionId, OpenTransaction> transactions = new LinkedHashMap<>();
+    private final NavigableMap<TransactionId, OpenTransaction> transactions = new TreeMap<>();
 
     private final Map<RequestKey, OpenTransaction> transactionsByRequest = new HashMap<>();
     private final ListMultimap<LabelKey, OpenTransaction> transactionsByLabel = ArrayListMultimap.create();
@@ -61,7 +60,7 @@ public final class OpenTransactions {
     public OpenTransactions(StateStore store) {
         this.store = store;
         storedTransactions = store.openMap(RecordType.OPEN_TRANSACTION, OpenTransaction.class);
-        transactionIds = store.openCounter("transactionId");
+        ids = new TransactionIds(store);
         storedTransactions.forEachValue(this::indexTransaction);
     }
 
@@ -91,16 +90,36 @@ public final class OpenTransactions {
                         store.getStamp().epochMillis(), Ascii.truncate(reason, MAX_REASON_LENGTH, "...")));
     }
 
-    /// Returns whether the ID has been allocated and is not open. That never changes again.
+    /// Returns whether the ID has been allocated and is neither open nor reserved. That never changes again.
     boolean isClosed(TransactionId transactionId) {
-        return transactionId.value() <= transactionIds.getLastId() && !transactions.containsKey(transactionId);
+        return transactionId.value() <= ids.getLastId()
+                && !transactions.containsKey(transactionId)
+                && !ids.isReserved(transactionId);
     }
 
-    /// Returns the lowest ID that is open or not yet allocated.
+    /// Returns an ID below which all are closed.
     long getFirstUnclosedId() {
-        return transactions.isEmpty()
-                ? transactionIds.getLastId() + 1
-                : transactions.keySet().iterator().next().value();
+        return Math.min(
+                ids.getFirstAvailableId(),
+                transactions.isEmpty()
+                        ? Long.MAX_VALUE
+                        : transactions.firstKey().value());
+    }
+
+    TransactionIds getIds() {
+        return ids;
+    }
+
+    /// Describes the two-phase transaction that holds `label`. No attempt may race it, because the winner aborts the
+    /// others.
+    Optional<String> findLabelReservation(DatabaseId databaseId, @Nullable Label label) {
+        for (OpenTransaction attempt : copyAttempts(databaseId, label)) {
+            if (attempt.twoPhase() != null) {
+                return Optional.of(
+                        "Label '%s' is reserved by the two-phase transactionId=%s".formatted(label, attempt.id()));
+            }
+        }
+        return Optional.empty();
     }
 
     /// Returns the open transactions with this label, oldest first.
@@ -112,9 +131,9 @@ public final class OpenTransactions {
         return Optional.ofNullable(transactionsByRequest.get(new RequestKey(request)));
     }
 
-    OpenTransaction openTransaction(DatabaseId databaseId, BeginTransaction request) {
+    OpenTransaction openTransaction(TransactionId id, DatabaseId databaseId, BeginTransaction request) {
         var transaction = new OpenTransaction(
-                new TransactionId(transactionIds.allocateId()),
+                id,
                 databaseId,
                 request,
                 store.getStamp().epochMillis(),

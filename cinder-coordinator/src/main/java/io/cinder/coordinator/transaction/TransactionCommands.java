@@ -9,6 +9,7 @@ import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
@@ -74,32 +75,45 @@ public final class TransactionCommands {
         return new BeginTransaction.Started(transaction.id(), table.getLayoutVersion(), otherAttempts);
     }
 
+    /// Returns the table if `command` would now open the only transaction with its label. It changes nothing.
+    Optional<TableState> findTableIfUncontested(BeginTransaction command) {
+        Label label = command.label();
+        if (label == null || !nodes.isCurrent(command.loader()) || !hasValidTimeout(command) || isAtCapacity()) {
+            return Optional.empty();
+        }
+        return catalog.findTable(command.tableId()).filter(table -> {
+            DatabaseId databaseId = table.getDescriptor().databaseId();
+            return transactions.copyAttempts(databaseId, label).isEmpty()
+                    && labels.findLoad(databaseId, label).isEmpty();
+        });
+    }
+
     OpenTransaction openTransaction(DatabaseId databaseId, BeginTransaction command) {
-        transactions.copyAttempts(databaseId, command.label()).forEach(TransactionCommands::checkRaceAllowed);
-        if (!command.timeout().isPositive() || command.timeout().compareTo(MAX_TIMEOUT) > 0) {
+        transactions.findLabelReservation(databaseId, command.label()).ifPresent(reservation -> {
+            throw new CinderException(ErrorCode.LABEL_IN_USE, reservation);
+        });
+        if (!hasValidTimeout(command)) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
                     "timeout must be positive and at most %d seconds, but is %d"
                             .formatted(
                                     MAX_TIMEOUT.toSeconds(), command.timeout().toSeconds()));
         }
-        if (transactions.getTransactions().size() >= MAX_OPEN_TRANSACTION_COUNT) {
+        if (isAtCapacity()) {
             throw new CinderException(
                     ErrorCode.OVERLOADED,
                     "The cluster already has the maximum of %d open transactions"
                             .formatted(MAX_OPEN_TRANSACTION_COUNT));
         }
-        return transactions.openTransaction(databaseId, command);
+        return transactions.openTransaction(transactions.getIds().allocateId(), databaseId, command);
     }
 
-    /// The winner of a race aborts the other attempts, which must never happen to a prepared transaction.
-    private static void checkRaceAllowed(OpenTransaction attempt) {
-        if (attempt.twoPhase() != null) {
-            throw new CinderException(
-                    ErrorCode.LABEL_IN_USE,
-                    "Label '%s' is reserved by the two-phase transactionId=%s"
-                            .formatted(attempt.request().label(), attempt.id()));
-        }
+    private static boolean hasValidTimeout(BeginTransaction command) {
+        return command.timeout().isPositive() && command.timeout().compareTo(MAX_TIMEOUT) <= 0;
+    }
+
+    private boolean isAtCapacity() {
+        return transactions.getTransactions().size() >= MAX_OPEN_TRANSACTION_COUNT;
     }
 
     public CreatePartitions.Response createPartitions(CreatePartitions command) {

@@ -73,6 +73,13 @@ public final class TransactionHistory {
         return records.findValue(transactionId.value()).map(ClosedTransaction::record);
     }
 
+    /// Returns whether the ID was reserved, and has expired unused.
+    boolean isClosedWithoutBegin(TransactionId transactionId) {
+        return openTransactions.isClosed(transactionId)
+                && transactionId.value() > Math.max(expiredThroughId.getValue(), store.getEpochBaseId())
+                && findRecord(transactionId).isEmpty();
+    }
+
     /// Returns the newest records with IDs below `beforeId`, in ascending order; at least one unless there are none.
     List<TransactionRecord> readRecordsBefore(long beforeId, int maxCount) {
         long lastId = findLastIdBefore(beforeId);

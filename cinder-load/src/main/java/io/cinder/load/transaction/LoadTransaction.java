@@ -12,6 +12,7 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
@@ -36,6 +37,7 @@ public final class LoadTransaction {
     private final TransactionId id;
     private final TableDescriptor table;
     private final @Nullable Label label;
+    private final TransactionRegistration registration;
     private final TabletRouter router;
     private final Set<PrepareRound> runningRounds = new LinkedHashSet<>();
     private CompletableFuture<?> earlierWrites = CompletableFuture.allOf();
@@ -43,12 +45,19 @@ public final class LoadTransaction {
     private @Nullable List<Acknowledgement> acknowledgements;
     private @Nullable CinderException abortCause;
 
-    LoadTransaction(TransactionContext context, TransactionId id, TableSnapshot table, @Nullable Label label) {
+    /// @param deferredBegin null if the begin is already in the log
+    LoadTransaction(
+            TransactionContext context,
+            TransactionId id,
+            TableSnapshot table,
+            @Nullable Label label,
+            @Nullable DeferredBegin deferredBegin) {
         this.context = context;
         this.id = id;
         this.table = table.descriptor();
         this.label = label;
-        this.router = new TabletRouter(context, id, table);
+        this.registration = new TransactionRegistration(context, deferredBegin);
+        this.router = new TabletRouter(context, id, table, registration);
     }
 
     public TransactionId getId() {
@@ -78,7 +87,7 @@ public final class LoadTransaction {
 
     /// Fails with `TRANSACTION_ABORTED` if the transaction did not commit, and otherwise with `OUTCOME_UNKNOWN`.
     public CompletableFuture<CommitOutcome> commit(Fingerprint fingerprint, LoadCounters counters) {
-        return commit(fingerprint, counters, commit -> commit);
+        return commit(fingerprint, counters, registration::createCommitCommand);
     }
 
     /// Commits through the command that `wrapper` makes, which changes other state in the same log entry.
@@ -111,6 +120,8 @@ public final class LoadTransaction {
         var cause = new CinderException(ErrorCode.TRANSACTION_ABORTED, reason);
         abortCause = cause;
         List.copyOf(runningRounds).forEach(round -> round.cancel(cause));
+        // If the abort overtakes the begin, the leader reports the transaction as an orphan.
+        registration.logBeginInBackground();
         context.abortTransaction(id, reason);
     }
 

@@ -2,6 +2,7 @@ package io.cinder.load.transaction;
 
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.ReserveTransaction;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,12 +13,12 @@ final class RunningTransactions {
     private final Set<TransactionId> transactionIds = new HashSet<>();
 
     /// Counts the transaction that `response` names as running, until [#removeTransaction].
-    CompletableFuture<BeginTransaction.Response> trackBegin(
-            BeginTransaction begin, CompletableFuture<BeginTransaction.Response> response) {
+    CompletableFuture<ReserveTransaction.Response> trackBegin(
+            BeginTransaction begin, CompletableFuture<ReserveTransaction.Response> response) {
         awaitedRequestNumbers.add(begin.requestNumber());
-        return response.whenComplete((outcome, _) -> {
+        return response.whenComplete((answer, _) -> {
             awaitedRequestNumbers.remove(begin.requestNumber());
-            if (outcome instanceof BeginTransaction.Started started) {
+            if (answer != null && answer.outcome() instanceof BeginTransaction.Started started) {
                 transactionIds.add(started.transactionId());
             }
         });

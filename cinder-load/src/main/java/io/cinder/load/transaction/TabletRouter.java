@@ -33,14 +33,20 @@ final class TabletRouter {
     private final TransactionContext context;
     private final TransactionId transactionId;
     private final TableSnapshot table;
+    private final TransactionRegistration registration;
     private final Set<Long> newPartitionKeys = new HashSet<>();
     private final Map<Long, PartitionDescriptor> newPartitions = new HashMap<>();
     private final Map<TabletId, TabletPart> parts = new TreeMap<>();
 
-    TabletRouter(TransactionContext context, TransactionId transactionId, TableSnapshot table) {
+    TabletRouter(
+            TransactionContext context,
+            TransactionId transactionId,
+            TableSnapshot table,
+            TransactionRegistration registration) {
         this.context = context;
         this.transactionId = transactionId;
         this.table = table;
+        this.registration = registration;
     }
 
     /// Completes when the partitions of `segments` exist.
@@ -63,7 +69,10 @@ final class TabletRouter {
                                     + "check the values of the partition column, or split the load")
                             .formatted(newPartitionKeys.size(), maxCount)));
         }
-        return context.callCoordinator(new CreatePartitions(transactionId, List.copyOf(missingKeys)))
+        return registration
+                .logBegin()
+                .thenCompose(
+                        _ -> context.callCoordinator(new CreatePartitions(transactionId, List.copyOf(missingKeys))))
                 .thenAccept(response ->
                         response.partitions().forEach(partition -> newPartitions.put(partition.key(), partition)));
     }

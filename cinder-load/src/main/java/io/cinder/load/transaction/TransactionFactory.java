@@ -5,21 +5,24 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.ReportOpenTransactions;
+import io.cinder.protocol.transaction.ReserveTransaction;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /// Begins a node's load transactions. It belongs to the event loop.
 public final class TransactionFactory {
@@ -118,25 +121,34 @@ public final class TransactionFactory {
 
     private CompletableFuture<BeginOutcome> sendBegin(TransactionRequest request, TableDescriptor table) {
         BeginTransaction begin = createBegin(request, table.id());
-        return context.running()
-                .trackBegin(begin, context.callCoordinator(begin))
-                .thenCompose(response -> switch (response) {
-                    case BeginTransaction.LabelCommitted committed ->
-                        CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
-                    case BeginTransaction.Started started -> openTransaction(table.id(), request.label(), started);
-                });
+
+        // Only a push is frequent and short enough to gain from a deferred begin.
+        CompletableFuture<ReserveTransaction.Response> call = request.source() == LoadSource.PUSH
+                ? context.callCoordinator(new ReserveTransaction(begin))
+                : context.callCoordinator(begin).thenApply(outcome -> new ReserveTransaction.Response(outcome, false));
+        return context.running().trackBegin(begin, call).thenCompose(response -> switch (response.outcome()) {
+            case BeginTransaction.LabelCommitted committed ->
+                CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
+            case BeginTransaction.Started started -> openTransaction(begin, started, response.isDeferred());
+        });
     }
 
     private CompletableFuture<BeginOutcome> openTransaction(
-            TableId tableId, @Nullable Label label, BeginTransaction.Started started) {
-        return context.getTable(tableId, started.layoutVersion()).handle((table, thrown) -> {
+            BeginTransaction begin, BeginTransaction.Started started, boolean isDeferred) {
+        TransactionId id = started.transactionId();
+        return context.getTable(begin.tableId(), started.layoutVersion()).handle((table, thrown) -> {
             if (thrown != null) {
                 CinderException failure = CinderException.from(thrown);
-                context.abortTransaction(started.transactionId(), failure.getMessage());
+                context.abortTransaction(id, failure.getMessage());
                 throw failure;
             }
+            TableDescriptor descriptor = table.descriptor();
+            DeferredBegin deferredBegin = isDeferred
+                    ? new DeferredBegin(
+                            id, descriptor.databaseId(), descriptor.getSchema().version(), begin)
+                    : null;
             return new BeginOutcome.Started(
-                    new LoadTransaction(context, started.transactionId(), table, label), started.otherAttempts());
+                    new LoadTransaction(context, id, table, begin.label(), deferredBegin), started.otherAttempts());
         });
     }
 }

@@ -205,7 +205,7 @@ public final class TwoPhaseTransactions {
         TransactionStatus.Progress progress = requireNonNull(status.progress());
         CommitTransaction commit = progress.state().commit();
         return context.getTable(status.tableId(), progress.layoutVersion()).thenApply(table -> {
-            var transaction = new LoadTransaction(context, status.id(), table, commit.label());
+            var transaction = new LoadTransaction(context, status.id(), table, commit.label(), null);
             transaction.restoreParts(progress.parts(), commit.counters().inputBytes());
             return transaction;
         });

@@ -28,6 +28,7 @@ import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.CreatePartitions;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.ReserveTransaction;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +69,10 @@ final class FakeCoordinator {
                         0));
         addHandler(rpc, ProbeLeader.class, _ -> Empty.INSTANCE);
         addHandler(rpc, BeginTransaction.class, this::beginTransaction);
+        addHandler(
+                rpc,
+                ReserveTransaction.class,
+                request -> new ReserveTransaction.Response(beginTransaction(request.begin()), false));
         addHandler(rpc, CreatePartitions.class, this::createPartitions);
         addHandler(
                 rpc,

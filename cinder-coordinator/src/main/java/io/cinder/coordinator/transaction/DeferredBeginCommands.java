@@ -1,0 +1,64 @@
+package io.cinder.coordinator.transaction;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.BeginAndCommit;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.DeferredBegin;
+import java.util.Optional;
+
+/// Applies the commands of pushes that started without a log entry; see [ReservationService].
+public record DeferredBeginCommands(
+        StateStore store, NodeRegistry nodes, CatalogState catalog, OpenTransactions transactions) {
+    @TypeId(163)
+    record ReserveIds(int count) implements Command<TransactionId> {}
+
+    public void registerHandlers(HandlerRegistry handlers, TransactionCommitter committer, TransactionHistory history) {
+        handlers.addInternalFunction(
+                ReserveIds.class,
+                command -> new TransactionId(transactions.getIds().reserveIds(command.count())));
+        handlers.addCommand(DeferredBegin.class, this::beginTransaction);
+        handlers.addCommand(BeginAndCommit.class, command -> {
+            beginTransaction(command.begin());
+            return history.isClosedWithoutBegin(command.begin().transactionId())
+                    ? new CommitTransaction.Aborted("The reservation of its ID expired")
+                    : committer.commitTransaction(command.commit());
+        });
+    }
+
+    private Empty beginTransaction(DeferredBegin begin) {
+        if (transactions.getIds().isReserved(begin.transactionId())) {
+            long reservationIndex = transactions.getIds().claimId(begin.transactionId());
+            Optional<String> violation = findViolation(begin, reservationIndex);
+            OpenTransaction transaction =
+                    transactions.openTransaction(begin.transactionId(), begin.databaseId(), begin.request());
+            violation.ifPresent(reason -> transactions.abortTransaction(transaction, reason));
+        }
+        return Empty.INSTANCE;
+    }
+
+    /// Covers what the commit does not check.
+    private Optional<String> findViolation(DeferredBegin begin, long reservationIndex) {
+        BeginTransaction request = begin.request();
+        if (!nodes.isCurrent(request.loader())) {
+            return Optional.of("The loader with nodeId=%s restarted"
+                    .formatted(request.loader().nodeId()));
+        }
+        // An earlier leader may have answered after it was deposed, and so after a schema change that it never saw.
+        if (reservationIndex <= store.getStamp().leaderStartIndex()
+                && catalog.findTable(request.tableId())
+                        .filter(table -> table.getDescriptor().getSchema().version() != begin.schemaVersion())
+                        .isPresent()) {
+            return Optional.of("schemaVersion=%d was replaced during a change of the coordinator leader"
+                    .formatted(begin.schemaVersion()));
+        }
+        return transactions.findLabelReservation(begin.databaseId(), request.label());
+    }
+}
