@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// @param precedingFilter a condition on the fields, which the caller evaluates
 /// @param where a condition on the rows after the assignments, which the caller evaluates
 /// @param partitionNames the only partitions that the caller accepts rows for; empty for all
+/// @param skipSimilarKeys whether a JSON key that resembles a missing one is skipped like any other unknown key
 /// @param timeZone replaces the table's time zone for this load
 public record InputOptions(
         InputFormat format,
@@ -44,6 +45,7 @@ public record InputOptions(
         List<String> partitionNames,
         List<JsonPath> jsonPaths,
         JsonPath jsonRoot,
+        boolean skipSimilarKeys,
         ValueSyntax valueSyntax,
         @Nullable ZoneId timeZone) {
 
@@ -85,6 +87,7 @@ public record InputOptions(
         partitionNames.forEach(name -> appendOption(form, "partition", name, null));
         jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
         appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");
+        appendOption(form, "skip_similar_keys", skipSimilarKeys, false);
         appendOption(form, "decimal_separator", valueSyntax.decimalSeparator(), '.');
         appendOption(form, "thousands_separator", valueSyntax.thousandsSeparator(), null);
         appendOption(form, "date_order", valueSyntax.dateOrder(), DateOrder.YMD);

@@ -82,6 +82,7 @@ final class InputOptionsParser {
                                 "jsonpaths")
                         .orElse(List.of()),
                 JsonPath.parse("json_root", reader.findText("json_root").orElse("$")),
+                reader.findFlag("skip_similar_keys").orElse(false),
                 parseValueSyntax(),
                 reader.parseOption(ZoneId::of, "a time zone such as Asia/Shanghai or +08:00", "timezone", "time_zone")
                         .orElse(null));

@@ -13,7 +13,9 @@ import io.cinder.format.json.PathTree;
 import io.cinder.format.scan.BoundaryScanner;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /// Maps JSON values to columns, by key or by `jsonpaths`.
 final class JsonFormat implements TextFormat {
@@ -41,10 +43,11 @@ final class JsonFormat implements TextFormat {
                             ? FieldMapping.ABSENT
                             : paths.lastIndexOf(paths.get(fields[index])));
         }
+        Map<Integer, String> checkedFields = options.skipSimilarKeys() ? Map.of() : indexColumnNames(mapping, columns);
         layout = new JsonLayout(
-                paths.isEmpty() ? PathTree.ofNames(names) : PathTree.ofPaths(paths),
+                paths.isEmpty() ? PathTree.ofNames(names, checkedFields) : PathTree.ofPaths(paths, checkedFields),
                 mapping,
-                options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot())),
+                options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot()), Map.of()),
                 options.csvSyntax().lineDelimiter());
     }
 
@@ -61,6 +64,15 @@ final class JsonFormat implements TextFormat {
     @Override
     public Tokenizer.Factory getMessageTokenizerFactory() {
         return createTokenizerFactory(false, false);
+    }
+
+    private static Map<Integer, String> indexColumnNames(FieldMapping mapping, List<Column> columns) {
+        Map<Integer, String> columnNameByField = new HashMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            columnNameByField.put(
+                    mapping.fieldByColumn()[index], columns.get(index).name());
+        }
+        return columnNameByField;
     }
 
     private Tokenizer.Factory createTokenizerFactory(boolean startsInArray, boolean endsInArray) {

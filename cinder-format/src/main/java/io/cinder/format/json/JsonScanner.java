@@ -8,7 +8,9 @@ import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.scan.Words;
 import io.cinder.format.value.InvalidValueException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Validates one JSON value (RFC 8259), and sets the fields that a [PathTree] selects in the next row of a table.
@@ -31,6 +33,7 @@ final class JsonScanner {
     private final MemberPrefix root;
     private final FieldTable table;
     private final @Nullable MemberPrefix[] cache = new MemberPrefix[(1 << CACHE_BITS) + CACHE_PROBE_COUNT];
+    private final List<SimilarKey> similarKeys = new ArrayList<>();
     private byte[] buffer = new byte[0];
     private int limit;
     private MemberPrefix lastPredicted;
@@ -52,6 +55,7 @@ final class JsonScanner {
     int scanRecord(int start) throws MalformedRecordException {
         table.clearFields(0);
         matchCount = 0;
+        similarKeys.clear();
         duplicateOffset = ByteSearch.NOT_FOUND;
         return scanValue(start, root.child, root, 0);
     }
@@ -64,6 +68,17 @@ final class JsonScanner {
     /// Returns the offset of a member in the last record that set a field again, or [ByteSearch#NOT_FOUND].
     int getDuplicateOffset() {
         return duplicateOffset;
+    }
+
+    /// Returns a key of the last record that resembles one that the record lacks.
+    @Nullable
+    SimilarKey findMisspelledKey() {
+        for (int index = 0; index < similarKeys.size(); index++) {
+            if (!table.isFieldSet(similarKeys.get(index).field())) {
+                return similarKeys.get(index);
+            }
+        }
+        return null;
     }
 
     private int scanValue(int start, PathTree node, MemberPrefix owner, int depth) throws MalformedRecordException {
@@ -125,7 +140,12 @@ final class JsonScanner {
             }
             MemberPrefix prefix =
                     parsePrefix(position, position == start ? next : skipToken(next, ',', "',' or '}'"), node);
-            previous.successor = prefix;
+            // A similar key is never predicted, so that the fast loop needs no test for it.
+            if (prefix.child.getSimilarKeys().isEmpty()) {
+                previous.successor = prefix;
+            } else {
+                similarKeys.addAll(prefix.child.getSimilarKeys());
+            }
             previous = prefix;
             position = scanValue(position + prefix.length, prefix.child, prefix, depth);
         }

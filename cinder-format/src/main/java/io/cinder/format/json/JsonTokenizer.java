@@ -138,6 +138,7 @@ public final class JsonTokenizer implements Tokenizer {
     private int readRow(int start) throws MalformedRecordException {
         int end = rowScanner.scanRecord(start);
         int duplicateOffset = rowScanner.getDuplicateOffset();
+        SimilarKey misspelledKey = rowScanner.findMisspelledKey();
         if (rowScanner.getMatchCount() == 0) {
             rejectRecord(
                     start,
@@ -147,6 +148,8 @@ public final class JsonTokenizer implements Tokenizer {
                             : "expected a JSON object");
         } else if (duplicateOffset != ByteSearch.NOT_FOUND) {
             rejectRecord(duplicateOffset, end, "the JSON object has a duplicate key for one column");
+        } else if (misspelledKey != null) {
+            rejections.addRow(start, misspelledKey::describeRejection);
         } else {
             table.addRow(start);
         }

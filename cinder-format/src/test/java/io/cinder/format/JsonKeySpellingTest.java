@@ -1,0 +1,66 @@
+package io.cinder.format;
+
+import static io.cinder.format.ParsedInput.createPlan;
+import static io.cinder.format.ParsedInput.parse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonKeySpellingTest {
+    private static final List<Column> COLUMNS = List.of(
+            new Column(0, "id", DataType.STRING, true),
+            new Column(1, "unit_price", DataType.STRING, true),
+            new Column(2, "line1", DataType.STRING, true),
+            new Column(3, "date", DataType.STRING, true));
+    private static final InputPlan PLAN = createPlan(COLUMNS, "format=json");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"unitPrice", "Unit Price", "unit-price", "unit_prise", "unit_pirce", "unit_pric", "units_price"})
+    void rejectsEveryRowWhoseSimilarKeyReplacesTheKeyOfAColumn(String key) {
+        ParsedInput input = parse(PLAN, "{\"id\":1,\"%s\":2}\n".formatted(key).repeat(5));
+
+        assertThat(input.rejectedRowCount()).isEqualTo(5);
+        assertThat(input.rejectedRows().getLast().formatMessage())
+                .contains("line 5, column unit_price", "'" + key + "'", "jsonpaths", "skip_similar_keys");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"note", "uid", "line2", "line", "data", "op", "unit_weight", "", "_"})
+    void loadsSparseRowWithUnrelatedKey(String key) {
+        assertThat(parse(PLAN, "{\"id\":1,\"%s\":2}".formatted(key)).getValidRows())
+                .containsExactly(Arrays.asList("1", null, null, null));
+    }
+
+    @Test
+    void skipsSimilarKeyBesideTheKeyOfItsColumn() {
+        String input = "{\"unit_prices\":[1],\" UNIT_PRICE \":2}{\"unit_price\":null,\"unit_prices\":3}{\"id\":4}";
+
+        assertThat(parse(PLAN, input).getValidRows())
+                .extracting(row -> row.get(1))
+                .containsExactly("2", null, null);
+    }
+
+    @Test
+    void skipsSimilarKeyOnRequest() {
+        InputPlan plan = createPlan(COLUMNS, "format=json", "skip_similar_keys=true");
+
+        assertThat(parse(plan, "{\"id\":1,\"unit_prices\":2}").getValidRows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"Item\":{\"price\":2}", "\"item\":{\"Price\":2}"})
+    void rejectsKeyThatDiffersFromItsPathInLetterCase(String member) {
+        InputPlan plan =
+                createPlan(COLUMNS, "format=json", "columns=id,unit_price", "jsonpaths=[\"$.id\",\"$.item.price\"]");
+
+        assertThat(parse(plan, "{\"id\":1," + member + "}").formatOnlyRejection())
+                .contains("column unit_price");
+    }
+}
