@@ -43,9 +43,10 @@ public final class CinderClient implements AutoCloseable {
         this(config, HttpClient.newBuilder());
     }
 
-    /// @param httpClientBuilder supplies the TLS and proxy settings
+    /// @param httpClientBuilder supplies the proxy settings
     public CinderClient(ClientConfig config, HttpClient.Builder httpClientBuilder) {
         this.config = config;
+        config.tlsContext().ifPresent(httpClientBuilder::sslContext);
         httpClient = httpClientBuilder
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(CONNECT_TIMEOUT)

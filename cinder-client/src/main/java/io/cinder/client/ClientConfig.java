@@ -6,14 +6,22 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /// The settings of a [CinderClient].
 ///
 /// @param nodeUrls any nodes of the cluster, such as `http://127.0.0.1:8060`
 /// @param attemptTimeout how long one node may take to answer; a push gets a further second for each 5 MB
 /// @param retryTimeout how long after a call's first attempt further attempts may start
+/// @param tlsContext verifies `https` nodes; empty for the default of the JDK
 public record ClientConfig(
-        List<URI> nodeUrls, String user, String password, Duration attemptTimeout, Duration retryTimeout) {
+        List<URI> nodeUrls,
+        String user,
+        String password,
+        Duration attemptTimeout,
+        Duration retryTimeout,
+        Optional<SSLContext> tlsContext) {
     /// Far above the latency of a healthy node and of a coordinator election.
     private static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -33,15 +41,20 @@ public record ClientConfig(
     }
 
     public static ClientConfig of(List<URI> nodeUrls, String user, String password) {
-        return new ClientConfig(nodeUrls, user, password, DEFAULT_ATTEMPT_TIMEOUT, DEFAULT_RETRY_TIMEOUT);
+        return new ClientConfig(
+                nodeUrls, user, password, DEFAULT_ATTEMPT_TIMEOUT, DEFAULT_RETRY_TIMEOUT, Optional.empty());
     }
 
     public ClientConfig withNodeUrls(List<URI> nodeUrls) {
-        return new ClientConfig(nodeUrls, user, password, attemptTimeout, retryTimeout);
+        return new ClientConfig(nodeUrls, user, password, attemptTimeout, retryTimeout, tlsContext);
     }
 
     public ClientConfig withTimeouts(Duration attemptTimeout, Duration retryTimeout) {
-        return new ClientConfig(nodeUrls, user, password, attemptTimeout, retryTimeout);
+        return new ClientConfig(nodeUrls, user, password, attemptTimeout, retryTimeout, tlsContext);
+    }
+
+    public ClientConfig withTlsContext(SSLContext context) {
+        return new ClientConfig(nodeUrls, user, password, attemptTimeout, retryTimeout, Optional.of(context));
     }
 
     /// Returns the value of the `Authorization` header.

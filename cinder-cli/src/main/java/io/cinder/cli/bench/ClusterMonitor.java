@@ -53,7 +53,7 @@ public final class ClusterMonitor implements AutoCloseable {
     }
 
     public ClusterMonitor(ClientConfig config, List<URI> coordinatorUrls) {
-        Function<URI, RawHttpClient> createClient = url -> new RawHttpClient(url, config.formatAuthorization());
+        Function<URI, RawHttpClient> createClient = url -> new RawHttpClient(url, config);
         nodes = config.nodeUrls().stream().map(createClient).toList();
         processes = Stream.concat(nodes.stream(), coordinatorUrls.stream().map(createClient))
                 .toList();

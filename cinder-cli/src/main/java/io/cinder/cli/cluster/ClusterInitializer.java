@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 /// Writes the configuration files of a new local cluster.
 final class ClusterInitializer {
     static final String HOST = "127.0.0.1";
+    static final String AUTHORITY_SETTING = "tls-ca-file";
     static final int PORTS_PER_PROCESS = 10;
     static final int INTERNAL_PORT_OFFSET = 2;
 
@@ -40,6 +41,11 @@ final class ClusterInitializer {
                 "--base-port=%s is outside 1..%s",
                 basePort,
                 PORT_LIMIT - options.getPortCount());
+        checkArgument(
+                options.nodeCount == 0
+                        || options.nodeSettings.containsKey(AUTHORITY_SETTING)
+                                == options.coordinatorSettings.containsKey(AUTHORITY_SETTING),
+                "All processes use TLS or none does: give the TLS settings with both --node-setting and --coordinator-setting");
         this.directory = directory;
         this.basePort = basePort;
         this.options = options;
@@ -149,7 +155,9 @@ final class ClusterInitializer {
     private static String formatSettings(ClusterFile.Entry process, Map<String, String> baseSettings)
             throws IOException {
         var settings = new Properties();
-        baseSettings.forEach(settings::setProperty);
+        // Later commands may run in another working directory.
+        baseSettings.forEach((name, value) -> settings.setProperty(
+                name, name.endsWith("-file") ? Path.of(value).toAbsolutePath().toString() : value));
         settings.setProperty("name", process.name());
         settings.setProperty("data-directory", process.dataDirectory());
         settings.setProperty("http-port", String.valueOf(process.httpPort()));

@@ -11,6 +11,7 @@ import io.cinder.cli.support.Waits;
 import io.cinder.client.ClientConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /// The processes of a cluster directory. It keeps `cluster.json` current as they start.
 public final class LocalCluster {
@@ -30,13 +33,23 @@ public final class LocalCluster {
     private final String user;
     private final String password;
     private final ProcessLifetime lifetime;
+    private final @Nullable SSLContext tlsContext;
+    private final String urlPrefix;
     private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
 
-    private LocalCluster(Path directory, ClusterFile file, ProcessLifetime lifetime) {
+    private LocalCluster(Path directory, ClusterFile file, ProcessLifetime lifetime) throws IOException {
         this.directory = directory;
         this.lifetime = lifetime;
         user = file.user();
         password = file.password();
+        Map<String, String> settings =
+                ProcessFiles.of(directory, file.processes().getFirst().name()).readSettings();
+        String authorityFile = settings.get(ClusterInitializer.AUTHORITY_SETTING);
+        tlsContext = authorityFile == null ? null : TrustedCertificates.loadContext(Path.of(authorityFile));
+        // A certificate need name only the advertised host.
+        urlPrefix = authorityFile == null
+                ? "http://" + ClusterInitializer.HOST
+                : "https://" + settings.getOrDefault("advertised-host", ClusterInitializer.HOST);
         file.processes().forEach(this::addProcess);
     }
 
@@ -77,7 +90,8 @@ public final class LocalCluster {
 
     /// Returns the URLs of all nodes and the credentials of user root.
     public ClientConfig getClientConfig() {
-        return ClientConfig.of(getNodes().stream().map(LocalProcess::getHttpUrl).toList(), user, password);
+        return createClientConfig(
+                getNodes().stream().map(LocalProcess::getHttpUrl).toList());
     }
 
     public String readClusterSecret() throws IOException {
@@ -208,11 +222,15 @@ public final class LocalCluster {
                 process.getDataDirectory());
     }
 
+    private ClientConfig createClientConfig(List<URI> urls) {
+        ClientConfig config = ClientConfig.of(urls, user, password);
+        return tlsContext == null ? config : config.withTlsContext(tlsContext);
+    }
+
     private void addProcess(ClusterFile.Entry entry) {
-        String authorization = ClientConfig.of(List.of(LocalProcess.createUrl(entry)), user, password)
-                .formatAuthorization();
+        ClientConfig clientConfig = createClientConfig(List.of(URI.create(urlPrefix + ":" + entry.httpPort())));
         processes.add(new LocalProcess(
-                entry, ProcessFiles.of(directory, entry.name()), lifetime, authorization, this::writeClusterFile));
+                entry, ProcessFiles.of(directory, entry.name()), lifetime, clientConfig, this::writeClusterFile));
     }
 
     private List<LocalProcess> selectProcesses(ProcessRole role) {

@@ -7,6 +7,7 @@ import io.cinder.cli.support.Directories;
 import io.cinder.cli.support.RawHttpClient;
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;
+import io.cinder.client.ClientConfig;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.transport.Address;
@@ -35,25 +36,24 @@ public final class LocalProcess {
     private final ProcessFiles files;
     private final ProcessLifetime lifetime;
     private final Runnable onLaunched;
+    private final URI httpUrl;
     private final RawHttpClient httpClient;
     private volatile ClusterFile.Entry entry;
     private volatile @Nullable Process child;
 
+    /// @param clientConfig has only the URL of this process
     LocalProcess(
             ClusterFile.Entry entry,
             ProcessFiles files,
             ProcessLifetime lifetime,
-            String authorization,
+            ClientConfig clientConfig,
             Runnable onLaunched) {
         this.entry = entry;
         this.files = files;
         this.lifetime = lifetime;
         this.onLaunched = onLaunched;
-        httpClient = new RawHttpClient(createUrl(entry), authorization);
-    }
-
-    static URI createUrl(ClusterFile.Entry entry) {
-        return URI.create("http://" + ClusterInitializer.HOST + ":" + entry.httpPort());
+        httpUrl = clientConfig.nodeUrls().getFirst();
+        httpClient = new RawHttpClient(httpUrl, clientConfig);
     }
 
     public String getName() {
@@ -69,7 +69,7 @@ public final class LocalProcess {
     }
 
     public URI getHttpUrl() {
-        return createUrl(entry);
+        return httpUrl;
     }
 
     public Address getInternalAddress() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.ProcessLifetime;
+import io.cinder.cli.cluster.TrustedCertificates;
 import io.cinder.client.ClientConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -35,6 +36,10 @@ public final class ConnectionOptions {
     @Option(names = "--user", paramLabel = "NAME", description = "User for --url. Default: ${DEFAULT-VALUE}.")
     String user = "root";
 
+    @Option(names = "--ca-file", paramLabel = "FILE", description = "PEM certificates to trust for https URLs.")
+    @Nullable
+    Path authorityFile;
+
     public boolean isSpecified() {
         return directory != null || !nodeUrls.isEmpty();
     }
@@ -47,9 +52,10 @@ public final class ConnectionOptions {
     }
 
     public ClientConfig createClientConfig() throws IOException {
-        return openLocalCluster()
+        ClientConfig config = openLocalCluster()
                 .map(LocalCluster::getClientConfig)
                 .orElseGet(() -> ClientConfig.of(nodeUrls, user, readPassword()));
+        return authorityFile == null ? config : config.withTlsContext(TrustedCertificates.loadContext(authorityFile));
     }
 
     private String readPassword() {

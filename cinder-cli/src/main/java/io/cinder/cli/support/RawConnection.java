@@ -15,12 +15,17 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /// One blocking HTTP/1.1 connection, on which each part of a request is a separate call. One thread uses it, and any
 /// thread may close it.
@@ -31,10 +36,13 @@ final class RawConnection implements AutoCloseable {
 
     private final URI url;
     private final SocketChannel channel;
-    private final InputStream input;
+    private final @Nullable SSLContext tlsContext;
+    private InputStream input;
+    private @Nullable WritableByteChannel tlsOutput;
 
-    RawConnection(URI url) throws IOException {
+    RawConnection(URI url, @Nullable SSLContext tlsContext) throws IOException {
         this.url = url;
+        this.tlsContext = tlsContext;
         channel = SocketChannel.open().setOption(StandardSocketOptions.TCP_NODELAY, true);
         input = new BufferedInputStream(Channels.newInputStream(channel));
     }
@@ -43,6 +51,9 @@ final class RawConnection implements AutoCloseable {
     void startRequest(RawRequest request, String authorization, ByteBuffer firstPart) throws IOException {
         if (!channel.isConnected()) {
             channel.socket().connect(new InetSocketAddress(url.getHost(), url.getPort()));
+            if (tlsContext != null) {
+                startTls(tlsContext);
+            }
         }
         var head = new StringJoiner("\r\n", "", "\r\n\r\n")
                 .add(request.method() + " " + request.target() + " HTTP/1.1")
@@ -104,6 +115,16 @@ final class RawConnection implements AutoCloseable {
         }
     }
 
+    private void startTls(SSLContext context) throws IOException {
+        var socket = (SSLSocket) context.getSocketFactory()
+                .createSocket(channel.socket(), url.getHost(), url.getPort(), /* autoClose= */ true);
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        socket.setSSLParameters(parameters);
+        input = new BufferedInputStream(socket.getInputStream());
+        tlsOutput = Channels.newChannel(socket.getOutputStream());
+    }
+
     private void writeChunk(ByteBuffer part) throws IOException {
         if (part.hasRemaining()) {
             writeFully(encodeText(Integer.toHexString(part.remaining()) + "\r\n"), part, encodeText("\r\n"));
@@ -113,7 +134,11 @@ final class RawConnection implements AutoCloseable {
     private void writeFully(ByteBuffer... buffers) throws IOException {
         for (ByteBuffer buffer : buffers) {
             while (buffer.hasRemaining()) {
-                channel.write(buffers);
+                if (tlsOutput == null) {
+                    channel.write(buffers);
+                } else {
+                    tlsOutput.write(buffer);
+                }
             }
         }
     }

@@ -2,6 +2,7 @@ package io.cinder.cli.support;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cinder.client.ClientConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
@@ -14,20 +15,35 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
-/// A pool of plain HTTP connections to one process, for workloads and tests. Thread-safe; every call blocks.
+/// A pool of HTTP connections to one process, for workloads and tests. Thread-safe; every call blocks.
 ///
 /// Unlike the JDK's client, it never repeats a request, can stall or truncate a body at any byte, and writes a native
 /// buffer to the socket from the calling thread, without a copy.
 public final class RawHttpClient implements AutoCloseable {
     private final URI url;
     private final String authorization;
+    private final @Nullable SSLContext tlsContext;
     private final Queue<RawConnection> idleConnections = new ConcurrentLinkedQueue<>();
 
     public RawHttpClient(URI url, String authorization) {
+        this(url, authorization, null);
+    }
+
+    /// Takes the credentials and the TLS context from `config`.
+    public RawHttpClient(URI url, ClientConfig config) {
+        this(url, config.formatAuthorization(), config.tlsContext().orElse(null));
+    }
+
+    private RawHttpClient(URI url, String authorization, @Nullable SSLContext tlsContext) {
         checkArgument(
-                "http".equals(url.getScheme()) && url.getPort() > 0, "Invalid url=%s: expected http://HOST:PORT", url);
+                (tlsContext == null ? "http" : "https").equals(url.getScheme()) && url.getPort() > 0,
+                "Invalid url=%s: expected http://HOST:PORT, or https://HOST:PORT with --ca-file",
+                url);
         this.url = url;
+        this.tlsContext = tlsContext;
         this.authorization = authorization;
     }
 
@@ -77,7 +93,7 @@ public final class RawHttpClient implements AutoCloseable {
 
     /// Sends the whole request and closes the connection without reading a response.
     public void sendAndDisconnect(RawRequest request) {
-        try (var connection = new RawConnection(url)) {
+        try (var connection = new RawConnection(url, tlsContext)) {
             connection.startRequest(request, authorization, request.body().slice());
             connection.finishRequest(request, ByteBuffer.allocate(0));
         } catch (IOException failure) {
@@ -98,7 +114,7 @@ public final class RawHttpClient implements AutoCloseable {
     private RawConnection acquireConnection() {
         RawConnection idleConnection = idleConnections.poll();
         try {
-            return idleConnection != null ? idleConnection : new RawConnection(url);
+            return idleConnection != null ? idleConnection : new RawConnection(url, tlsContext);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

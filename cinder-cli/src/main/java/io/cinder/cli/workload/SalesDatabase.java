@@ -21,7 +21,7 @@ public final class SalesDatabase implements AutoCloseable {
 
     public SalesDatabase(ClientConfig config) {
         nodes = config.nodeUrls().stream()
-                .map(url -> new RawHttpClient(url, config.formatAuthorization()))
+                .map(url -> new RawHttpClient(url, config))
                 .toList();
         client = new CinderClient(config);
         client.executeQuery(null, "CREATE DATABASE IF NOT EXISTS " + name);

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinder.cli.cluster.ClusterOptions;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.cluster.TemporaryCluster;
-import io.cinder.cli.support.Waits;
+import io.cinder.cli.support.RawHttpClient;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.client.CinderClient;
 import io.cinder.tests.harness.CommandOutput;
 import io.cinder.tests.harness.LoopbackCertificate;
 import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -31,21 +34,28 @@ class TlsTest {
         String certificateFile = certificate.certificateFile().toString();
         try (TemporaryCluster temporary = TemporaryCluster.create(
                 createOptions(certificateFile, certificate.keyFile().toString()))) {
-            temporary.getCluster().launchAll();
+            temporary.getCluster().start();
             LocalProcess node = temporary.getCluster().getNodes().getFirst();
-            Waits.waitUntil(
-                    "the node is ready",
-                    TestCluster.TIMEOUT,
-                    () -> node.readLogTail().contains("is ready on"));
+
             String password = temporary.getCluster().getClientConfig().password();
             String jdbcUrl = "jdbc:mariadb://127.0.0.1:" + node.getMysqlPort() + "/";
 
-            assertThat(node.isReady()).as("/health answers without TLS").isFalse();
+            try (var plainClient =
+                    new RawHttpClient(URI.create("http://" + node.getHttpUrl().getAuthority()), "")) {
+                assertThat(plainClient
+                                .sendRequest(RawRequest.ofGet("/health"), TestCluster.TIMEOUT)
+                                .hasSucceeded())
+                        .as("/health answers without TLS")
+                        .isFalse();
+            }
+            try (var client = new CinderClient(temporary.getCluster().getClientConfig())) {
+                client.executeQuery(null, "CREATE DATABASE IF NOT EXISTS secure");
+            }
             assertThatThrownBy(() -> DriverManager.getConnection(jdbcUrl, "root", password))
                     .hasMessageContaining("requires TLS");
             try (Connection connection = DriverManager.getConnection(
                     jdbcUrl + "?sslMode=verify-full&serverSslCert=" + certificateFile, "root", password)) {
-                connection.createStatement().execute("CREATE DATABASE secure");
+
                 connection
                         .createStatement()
                         .execute("CREATE TABLE secure.numbers (n INT) PROPERTIES ('replication_num' = '1')");
