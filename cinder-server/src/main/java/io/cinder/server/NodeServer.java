@@ -34,6 +34,7 @@ import io.cinder.server.push.ReusedLabelFence;
 import io.cinder.server.push.StarRocksTransactionRoutes;
 import io.cinder.server.push.TransactionGateway;
 import io.cinder.server.routine.RoutineLoadExecutor;
+import io.cinder.server.security.PropertyCipher;
 import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
 import io.cinder.server.sql.InformationSchema;
@@ -75,6 +76,7 @@ public final class NodeServer {
     private final NodeContext node;
     private final StorageService storage;
     private final Loader loader;
+    private final PropertyCipher cipher;
     private final FileSource.Factory fileSources;
     private final PushService pushes;
     private final DistributedQueryEngine engine;
@@ -82,7 +84,9 @@ public final class NodeServer {
     private NodeServer(ServerProcess process, NodeOptions options) {
         this.process = process;
         this.options = options;
-        fileSources = FileSource.createFactory(options.importDirectory);
+        cipher = new PropertyCipher(options.clusterSecret);
+        FileSource.Factory plaintextSources = FileSource.createFactory(options.importDirectory);
+        fileSources = properties -> plaintextSources.openSource(cipher.decryptValues(properties));
         Runtime machine = Runtime.getRuntime();
         LoadConfig loadConfig = LoadConfig.forMachine(machine.maxMemory(), machine.availableProcessors());
         node = process.callOnEventLoop(() -> registerNode(process, options));
@@ -151,9 +155,10 @@ public final class NodeServer {
         statements.registerFamily(
                 SessionParser::parseStatement, new SessionExecutor(statements.getSessions(), queries));
         statements.registerFamily(
-                FileLoadParser::parseStatement, new FileLoadExecutor(loader.transactions(), fileSources));
+                FileLoadParser::parseStatement, new FileLoadExecutor(loader.transactions(), fileSources, cipher));
 
-        statements.registerFamily(RoutineLoadParser::parseStatement, new RoutineLoadExecutor(this::connectToKafka));
+        statements.registerFamily(
+                RoutineLoadParser::parseStatement, new RoutineLoadExecutor(this::connectToKafka, cipher));
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
@@ -167,11 +172,12 @@ public final class NodeServer {
     }
 
     private EventLog connectToKafka(RoutineLoadSpec spec) {
-        return new KafkaEventLog(spec, process.environment.scheduler());
+        return new KafkaEventLog(spec, cipher::decryptValues, process.environment.scheduler());
     }
 
-    private void registerRoutes(Router router, StatementService statements) {
-        RejectedRowLog rejectedRows = process.createOnEventLoop(() -> new RejectedRowLog(node));
+    private void registerRoutes(Router router, StatementService statements) throws IOException {
+        var rejectedRows = new RejectedRowLog(node);
+        process.callOnStop(rejectedRows::flushWrites);
         rejectedRows.registerRoutes(router);
         ConsoleRoutes.registerRoutes(router);
         process.createOnEventLoop(() -> new PushStatistics(node, process.registry))

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -24,14 +25,17 @@ import org.jspecify.annotations.Nullable;
 /// Runs the blocking Kafka clients of one connection on a thread of its own. Thread-safe.
 public final class KafkaEventLog implements EventLog {
     private final RoutineLoadSpec spec;
+    private final UnaryOperator<Map<String, String>> decryptor;
     private final Executor eventLoop;
     private final ExecutorService clientThread;
     // Confined to the client thread, and created there because their constructors resolve host names.
     private @Nullable TopicAdmin admin;
     private @Nullable PartitionReader reader;
 
-    public KafkaEventLog(RoutineLoadSpec spec, Executor eventLoop) {
+    /// @param decryptor decrypts the secrets among the source properties
+    public KafkaEventLog(RoutineLoadSpec spec, UnaryOperator<Map<String, String>> decryptor, Executor eventLoop) {
         this.spec = spec;
+        this.decryptor = decryptor;
         this.eventLoop = eventLoop;
         clientThread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("kafka-" + spec.topic()).daemon().factory());
@@ -51,7 +55,7 @@ public final class KafkaEventLog implements EventLog {
     public CompletableFuture<EventBatch> fetchBatch(TopicOffsets start, int maxBytes) {
         return submitCall(() -> {
             if (reader == null) {
-                reader = new PartitionReader(spec, getAdmin(), start, maxBytes);
+                reader = new PartitionReader(decryptSpec(), getAdmin(), start, maxBytes);
                 // A consumer that cannot reach its brokers only returns nothing, so this request reports the cause.
                 getAdmin().describeTopic().checkIdentity(start);
             }
@@ -84,9 +88,14 @@ public final class KafkaEventLog implements EventLog {
         }
     }
 
+    /// Runs within a call, so that a failure is the result of that call.
+    private RoutineLoadSpec decryptSpec() {
+        return spec.withSourceProperties(decryptor.apply(spec.sourceProperties()));
+    }
+
     private TopicAdmin getAdmin() {
         if (admin == null) {
-            admin = new TopicAdmin(spec);
+            admin = new TopicAdmin(decryptSpec());
         }
         return admin;
     }

@@ -52,9 +52,12 @@ public final class KafkaSettings {
 
     private KafkaSettings() {}
 
+    public static boolean isSecret(String propertyName) {
+        return SECRET_NAMES.stream().anyMatch(propertyName::endsWith);
+    }
+
     public static Map<String, String> maskSecrets(Map<String, String> properties) {
-        return Maps.transformEntries(
-                properties, (name, value) -> SECRET_NAMES.stream().anyMatch(name::endsWith) ? "******" : value);
+        return Maps.transformEntries(properties, (name, value) -> isSecret(name) ? "******" : value);
     }
 
     /// Throws if `changes` could send a stored password to another broker, or expose it on the network. The user who

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /// How to load a set of files.
 ///
 /// @param inputOptions for each data description, under the names of a push's options
-/// @param sourceProperties the endpoint and credentials of an object store; empty for local files
+/// @param sourceProperties the encrypted endpoint and credentials of an object store; empty for local files
 /// @param splitBytes the input of one task
 /// @param overwrite null to append
 public record FileLoadSpec(

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /// @param partitions empty for all partitions, later ones included
 /// @param maxTaskCount the most nodes that consume at once
 /// @param properties the input options and job properties, as stated
-/// @param sourceProperties the brokers, the topic and the client properties, with secrets
+/// @param sourceProperties the brokers, the topic and the client properties, with encrypted secrets
 public record RoutineLoadSpec(
         String topic,
         String offsetGroup,
@@ -27,6 +27,11 @@ public record RoutineLoadSpec(
         public boolean allowsSkipping() {
             return maxRowCount > 0 && maxRatio > 0;
         }
+    }
+
+    public RoutineLoadSpec withSourceProperties(Map<String, String> newSourceProperties) {
+        return new RoutineLoadSpec(
+                topic, offsetGroup, partitions, maxTaskCount, errorTolerance, properties, newSourceProperties);
     }
 
     public boolean consumesPartition(int partition) {

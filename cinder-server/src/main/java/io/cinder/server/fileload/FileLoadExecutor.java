@@ -24,12 +24,14 @@ import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.protocol.user.Privilege;
+import io.cinder.server.security.PropertyCipher;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.FileLoadStatement;
 import io.cinder.sql.statement.QualifiedName;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +40,13 @@ import org.jspecify.annotations.Nullable;
 public final class FileLoadExecutor implements StatementExecutor<FileLoadStatement> {
     private final TransactionFactory transactions;
     private final FileSource.Factory sources;
+    private final PropertyCipher cipher;
 
-    public FileLoadExecutor(TransactionFactory transactions, FileSource.Factory sources) {
+    /// @param sources takes properties that `cipher` has encrypted
+    public FileLoadExecutor(TransactionFactory transactions, FileSource.Factory sources, PropertyCipher cipher) {
         this.transactions = transactions;
         this.sources = sources;
+        this.cipher = cipher;
     }
 
     @Override
@@ -72,8 +77,9 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 .map(description -> new FileLoadPlan.DataDescription(
                         description.patterns(), properties.resolveOptions(description)))
                 .toList();
+        Map<String, String> sourceProperties = cipher.encryptValues(load.sourceProperties(), _ -> true);
         FileLoadPlan plan;
-        try (FileSource source = sources.openSource(load.sourceProperties())) {
+        try (FileSource source = sources.openSource(sourceProperties)) {
             plan = FileLoadPlan.create(
                     source,
                     descriptions,
@@ -82,7 +88,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         }
         var spec = new FileLoadSpec(
                 plan.inputOptions(),
-                load.sourceProperties(),
+                sourceProperties,
                 properties.getMaxFilterRatio(),
                 properties.chooseSplitBytes(plan.files()),
                 overwrite);

@@ -4,7 +4,7 @@ import com.google.common.net.UrlEscapers;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
-import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.format.RejectedRow;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
@@ -15,28 +15,48 @@ import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// The rejected rows of this node's recent pushes, and the route that finds them on all nodes. Thread-safe.
 ///
-/// They stay in memory and out of the replicated log, so that a client which sends only invalid rows cannot slow the
+/// They stay on this node and out of the replicated log, so that a client which sends only invalid rows cannot slow the
 /// commits of others. The load history keeps the first one durably, as the reason for the abort.
 public final class RejectedRowLog {
-    /// About 20 MB: a thousand pushes that each report the maximum number of rows.
-    private static final int MAX_ROW_COUNT = 100_000;
+    private static final Logger LOG = LoggerFactory.getLogger(RejectedRowLog.class);
+
+    /// About 100 MB of disk if each push reports the maximum number of rows.
+    private static final int MAX_LABEL_COUNT = 5_000;
+
+    /// About 20 MB of heap while the disk stalls. Further attempts are dropped, so that no push waits.
+    private static final int MAX_QUEUED_TASK_COUNT = 1_000;
 
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext node;
-    private final Deque<Attempt> attempts = new ArrayDeque<>();
-    private int rowCount;
+    private final RejectedRowFiles files;
+
+    /// Runs its tasks in order, so a lookup finds the rows of every push that has been answered.
+    private final Executor fileThread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_TASK_COUNT),
+            Thread.ofPlatform().name("rejected-rows").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     /// @param rows the first of the `rejectedRowCount` rows
     public record Attempt(
@@ -47,13 +67,16 @@ public final class RejectedRowLog {
 
     record FoundAttempts(List<Attempt> attempts) {}
 
-    /// Call this on the event loop.
-    public RejectedRowLog(NodeContext node) {
+    /// Lists the stored files, so the event loop must not call this.
+    public RejectedRowLog(NodeContext node) throws IOException {
         this.node = node;
-        node.rpc()
+        files = new RejectedRowFiles(node.environment().disk(), MAX_LABEL_COUNT);
+        Scheduler scheduler = node.environment().scheduler();
+        scheduler.execute(() -> node.rpc()
                 .registerHandler(
                         FindAttempts.class,
-                        request -> node.environment().workers().submit(WorkClass.QUERY, () -> findAttempts(request)));
+                        request -> CompletableFuture.supplyAsync(() -> findAttempts(request), fileThread)
+                                .whenCompleteAsync((_, _) -> {}, scheduler)));
     }
 
     /// Returns the path and query at which any node serves the rows of `label`.
@@ -69,35 +92,41 @@ public final class RejectedRowLog {
     public void recordPush(PushRequest request, PushReport report) {
         TransactionId transactionId = report.transactionId();
         if (transactionId != null && !report.rejectedRows().isEmpty()) {
-            addAttempt(new Attempt(
+            var attempt = new Attempt(
                     request.databaseName(),
                     request.tableName(),
                     request.label().text(),
                     transactionId.value(),
                     report.counters().rejectedRowCount(),
-                    report.rejectedRows()));
+                    report.rejectedRows());
+            fileThread.execute(() -> storeAttempt(attempt));
         }
     }
 
-    private synchronized void addAttempt(Attempt attempt) {
-        attempts.addFirst(attempt);
-        rowCount += attempt.rows().size();
-        while (rowCount > MAX_ROW_COUNT) {
-            rowCount -= attempts.removeLast().rows().size();
+    /// Completes when the rows of all earlier pushes are written.
+    public CompletableFuture<Void> flushWrites() {
+        return CompletableFuture.runAsync(() -> {}, fileThread);
+    }
+
+    private void storeAttempt(Attempt attempt) {
+        try {
+            files.writeAttempt(attempt);
+        } catch (IOException failure) {
+            LOG.warn(
+                    "Cannot store the rejected rows of label={} transactionId={}: {}",
+                    attempt.label(),
+                    attempt.txnId(),
+                    failure.toString());
         }
     }
 
-    private synchronized List<Attempt> copyAttempts() {
-        return new ArrayList<>(attempts);
-    }
-
-    /// Returns only the newest attempt, because blind retries repeat the same rows without end.
     private FoundAttempts findAttempts(FindAttempts request) {
-        return new FoundAttempts(copyAttempts().stream()
-                .filter(attempt -> attempt.label().equals(request.label())
-                        && attempt.database().equalsIgnoreCase(request.databaseName()))
-                .limit(1)
-                .toList());
+        try {
+            return new FoundAttempts(files.findAttempt(request.databaseName(), request.label()).stream()
+                    .toList());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private void sendRejectedRows(HttpExchange exchange) {

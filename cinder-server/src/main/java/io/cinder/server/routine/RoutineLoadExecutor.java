@@ -20,6 +20,7 @@ import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.SetRoutineLoadState;
 import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.user.Privilege;
+import io.cinder.server.security.PropertyCipher;
 import io.cinder.server.sql.ResultTable;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
@@ -51,9 +52,11 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
             .addText("Cause", SkippedRecord::cause);
 
     private final EventLog.Connector connector;
+    private final PropertyCipher cipher;
 
-    public RoutineLoadExecutor(EventLog.Connector connector) {
+    public RoutineLoadExecutor(EventLog.Connector connector, PropertyCipher cipher) {
         this.connector = connector;
+        this.cipher = cipher;
     }
 
     @Override
@@ -88,7 +91,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         TableDescriptor table = context.readTable(
                 new QualifiedName(databaseName, statement.table().name()));
         Map<String, String> sourceProperties =
-                new TreeMap<>(statement.settings().sourceProperties());
+                cipher.encryptValues(statement.settings().sourceProperties(), KafkaSettings::isSecret);
         StartProperties start = StartProperties.extractFrom(sourceProperties);
         RoutineLoadSpec spec =
                 RoutineLoadProperties.parseSpec(statement.settings().properties(), sourceProperties);
@@ -117,7 +120,8 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         context.getAccount()
                 .checkPrivilege(
                         Privilege.ADMIN, current.databaseName(), current.table().getName());
-        Map<String, String> sourceChanges = new TreeMap<>(statement.settings().sourceProperties());
+        Map<String, String> sourceChanges =
+                cipher.encryptValues(statement.settings().sourceProperties(), KafkaSettings::isSecret);
         StartProperties start = StartProperties.extractFrom(sourceChanges);
         if (!start.offsetsByPartition().isEmpty()) {
             // As in Doris, the list selects the partitions to reset, not those to consume.

@@ -284,6 +284,7 @@ class FileLoadTest {
                             "-osplit_size=30000",
                             patterns.getFirst());
             assertThat(output.text()).contains("LOADED: 10000 rows").doesNotContain(secret);
+            assertThat(cluster.findFilesContaining(secret)).isEmpty();
             assertThat(job.waitUntilEnded(_ -> {}).errorMessage()).isEmpty();
         } finally {
             server.stop();

@@ -91,6 +91,13 @@ public final class TestCluster implements Closeable {
         return getNodes().get(nodeIndex).getHttpClient().sendRequest(request, TIMEOUT);
     }
 
+    /// Returns the paths of the data and log files that contain `text`, one on each line.
+    public String findFilesContaining(String text) throws IOException {
+        return NativeTool.requireTool("grep")
+                .run("-rlsF", text, getLocalCluster().getDirectory().toString())
+                .text();
+    }
+
     @Override
     public void close() throws IOException {
         client.close();

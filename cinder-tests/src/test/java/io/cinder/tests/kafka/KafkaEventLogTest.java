@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -110,7 +111,7 @@ class KafkaEventLogTest {
                     new RoutineLoadSpec.ErrorTolerance(0, 0, 1),
                     Map.of(),
                     Map.of(KafkaSettings.BROKER_LIST, broker.getAddress()));
-            log = new KafkaEventLog(spec, Runnable::run);
+            log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run);
         }
 
         /// Appends and reads `values`, and returns the sizes of the batches.

@@ -297,6 +297,7 @@ class RoutineLoadTest {
             assertThat(topic.showJob().toString())
                     .contains("\"property.sasl.password\":\"******\"")
                     .doesNotContain("word;1");
+            assertThat(cluster.findFilesContaining("word;1")).isEmpty();
 
             topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
             assertThatThrownBy(() ->

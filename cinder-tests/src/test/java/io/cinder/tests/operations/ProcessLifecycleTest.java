@@ -38,7 +38,7 @@ class ProcessLifecycleTest {
     }
 
     @Test
-    void usersGrantsAndAddedColumnsSurviveKillingAllProcesses() {
+    void usersGrantsAddedColumnsAndRejectedRowsSurviveKillingAllProcesses() {
         for (String sql : List.of(
                 "CREATE USER analyst IDENTIFIED BY 'secret'",
                 "GRANT SELECT ON sales TO analyst",
@@ -47,8 +47,13 @@ class ProcessLifecycleTest {
                 "INSERT INTO sales VALUES (2, 'new')")) {
             CLUSTER.getClient().executeStatement(database, sql);
         }
+        CLUSTER.sendRequest(0, RawRequest.ofPush(database, "sales", "invalid", UTF_8.encode("three,new\n")));
+        RawRequest lookup = RawRequest.ofGet("/api/" + database + "/rejected_rows?label=invalid");
+        String rejectedRows = CLUSTER.sendRequest(0, lookup).body();
         CLUSTER.getLocalCluster().killAll();
         CLUSTER.getLocalCluster().start();
+
+        assertThat(CLUSTER.sendRequest(0, lookup).body()).contains("three").isEqualTo(rejectedRows);
 
         try (var analyst = new CinderClient(
                 ClientConfig.of(CLUSTER.getLocalCluster().getClientConfig().nodeUrls(), "analyst", "secret"))) {

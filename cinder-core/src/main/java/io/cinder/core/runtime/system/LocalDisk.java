@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,10 +30,11 @@ public final class LocalDisk implements Disk, Closeable {
         this.lockFile = lockFile;
     }
 
-    /// Creates `directory` if it is missing, and locks it.
+    /// Creates `directory` if it is missing, denies other users access to it, and locks it.
     public static LocalDisk open(Path directory) throws IOException {
         Path root = directory.toAbsolutePath().normalize();
         createDurably(root);
+        Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
         FileChannel lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();
