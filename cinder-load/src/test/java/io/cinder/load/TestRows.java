@@ -76,7 +76,7 @@ public final class TestRows {
                     ColumnChunk chunk =
                             Segment.open(SegmentSource.of(segment.bytes())).readChunk(0, ID_COLUMN);
                     var ids = new LongVector(ID_COLUMN.type(), chunk.getRowCount());
-                    chunk.decodeBlocks(0, chunk.getBlockCount(), ids);
+                    chunk.decodeRows(0, chunk.getRowCount(), ids);
                     return Arrays.stream(ids.getValues(), 0, chunk.getRowCount());
                 })
                 .sorted()

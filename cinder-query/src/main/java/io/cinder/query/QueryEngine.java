@@ -10,8 +10,5 @@ public interface QueryEngine {
     /// @param parameters one value per `?`, as an object that [io.cinder.core.schema.Values] lists
     QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session);
 
-    /// Validates `sql` without running it.
-    QueryDescription describeQuery(String sql, QuerySession session);
-
     void registerSystemTable(SystemTable table);
 }

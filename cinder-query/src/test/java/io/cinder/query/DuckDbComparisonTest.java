@@ -2,7 +2,6 @@ package io.cinder.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.query.engine.QueryConfig;
 import io.cinder.sql.statement.SqlText;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -30,7 +29,7 @@ class DuckDbComparisonTest {
     private static final long SEED = Long.getLong("cinder.seed", 1);
     private static final int QUERIES_PER_TEMPLATE = Integer.getInteger("cinder.queriesPerTemplate", 10);
 
-    private final SimulatedQueryCluster cluster = new SimulatedQueryCluster(SEED, QueryConfig.DEFAULT);
+    private final SimulatedQueryCluster cluster = new SimulatedQueryCluster(SEED, SimulatedQueryCluster.CONFIG);
     private final QueryGenerator generator = new QueryGenerator(new Random(SEED));
 
     @Test

@@ -7,8 +7,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.query.engine.QueryConfig;
-import io.cinder.query.routing.RoutingConfig;
-import io.cinder.query.scan.ScanConfig;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -17,8 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class QueryEngineTest {
-    private final SimulatedQueryCluster cluster =
-            new SimulatedQueryCluster(1, new QueryConfig(2 << 20, 1 << 20, ScanConfig.DEFAULT, RoutingConfig.DEFAULT));
+    private final SimulatedQueryCluster cluster = new SimulatedQueryCluster(1, QueryConfig.forHeap(32 << 20));
     private final QuerySession session = SimulatedQueryCluster.createSession(null);
 
     QueryEngineTest() {
@@ -58,13 +55,14 @@ class QueryEngineTest {
 
     @Test
     void namesColumnsBySourceTextAndKeepsTypesOfEmptyResult() {
-        QueryDescription description = cluster.engine.describeQuery(
+        try (QueryResult result = cluster.engine.executeQuery(
                 "SELECT day, sum( value ), 1 AS 'one' FROM t WHERE value IS NULL AND value = ? GROUP BY 1 LIMIT 0",
-                session);
-        assertThat(description.columns())
-                .extracting(column -> column.name() + ":" + column.type())
-                .containsExactly("day:DATE", "sum( value ):BIGINT", "one:INT");
-        assertThat(description.parameterCount()).isEqualTo(1);
+                List.of(1L),
+                session)) {
+            assertThat(result.getColumns())
+                    .extracting(column -> column.name() + ":" + column.type())
+                    .containsExactly("day:DATE", "sum( value ):BIGINT", "one:INT");
+        }
     }
 
     @Test
@@ -165,7 +163,7 @@ class QueryEngineTest {
 
     @Test
     void returnsEachGroupOnceAfterParallelMerge() {
-        var large = new SimulatedQueryCluster(1, QueryConfig.DEFAULT);
+        var large = new SimulatedQueryCluster(1, SimulatedQueryCluster.CONFIG);
         large.tables.createTable("CREATE TABLE big (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 8");
         large.tables.loadRows(
                 "big", LongStream.range(0, 90_000).mapToObj(List::of).toList());
@@ -191,7 +189,7 @@ class QueryEngineTest {
     void refusesBatchOfHugeStrings() {
         assertThatThrownBy(() -> cluster.queryRows(
                         "SELECT MAX(LENGTH(LPAD(a.value, 1000000, 'x'))) FROM t a, t b WHERE b.value = 0"))
-                .hasMessageContaining("maxSizeBytes");
+                .hasMessageContaining("maxQueryMemoryBytes");
     }
 
     @Test

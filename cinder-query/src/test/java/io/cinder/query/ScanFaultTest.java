@@ -22,9 +22,11 @@ class ScanFaultTest {
     private static final String TOTALS = "1000|499500";
 
     /// The rows of `SELECT id` exceed the combined limit, so that scan is split.
-    private static final RoutingConfig SPLITTING = RoutingConfig.DEFAULT.withResultLimits(200, 1 << 20);
+    private static final RoutingConfig SPLITTING =
+            SimulatedQueryCluster.CONFIG.routing().withResultLimits(800, 800, 1 << 20);
 
-    private static final RoutingConfig STREAMING = RoutingConfig.DEFAULT.withResultLimits(1, 1);
+    private static final RoutingConfig STREAMING =
+            SimulatedQueryCluster.CONFIG.routing().withResultLimits(400, 1, 1);
 
     @Test
     void answersWhenOneNodeIsPausedAndAnotherIsKilled() {
@@ -112,11 +114,11 @@ class ScanFaultTest {
 
     @Test
     void readsOnlyFromNodesOfSameClusterEpoch() {
-        assertThat(loadTable(new SimulatedQueryCluster(1, QueryConfig.DEFAULT, List.of(1, 0, 0, 1)))
+        assertThat(loadTable(new SimulatedQueryCluster(1, SimulatedQueryCluster.CONFIG, List.of(1, 0, 0, 1)))
                         .queryRows(TOTALS_QUERY))
                 .containsExactly(TOTALS);
         SimulatedQueryCluster cluster =
-                loadTable(new SimulatedQueryCluster(1, QueryConfig.DEFAULT, List.of(1, 0, 0, 0)));
+                loadTable(new SimulatedQueryCluster(1, SimulatedQueryCluster.CONFIG, List.of(1, 0, 0, 0)));
         assertThatThrownBy(() -> cluster.queryRows(TOTALS_QUERY)).hasMessageContaining("clusterEpoch=0");
     }
 
@@ -127,12 +129,20 @@ class ScanFaultTest {
     }
 
     @Test
-    void countsBufferedPagesAsQueryMemory() {
-        assertThatThrownBy(() -> createCluster(1, 6000, RoutingConfig.DEFAULT).queryRows("SELECT id FROM t"))
-                .hasMessageContaining("maxQueryMemoryBytes=6000");
-        SimulatedQueryCluster cluster = createCluster(1, 6000, SPLITTING);
+    void countsRequestedPagesAsQueryMemory() {
+        assertThatThrownBy(() -> createCluster(1, 2_000_000, SimulatedQueryCluster.CONFIG.routing())
+                        .queryRows("SELECT id FROM t"))
+                .hasMessageContaining("maxQueryMemoryBytes=2000000");
+        SimulatedQueryCluster cluster = createCluster(1, 2_000_000, SPLITTING);
         assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000);
         assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isZero();
+    }
+
+    @Test
+    void returnsRowsThatExceedPageSize() {
+        assertThat(createCluster(1).queryRows("SELECT LPAD(id, 5000, 'x') FROM t WHERE id < 50"))
+                .hasSize(50)
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -149,7 +159,7 @@ class ScanFaultTest {
 
     private static SimulatedQueryCluster createCluster(long seed, long maxQueryMemoryBytes, RoutingConfig routing) {
         return loadTable(new SimulatedQueryCluster(
-                seed, new QueryConfig(1 << 24, maxQueryMemoryBytes, new ScanConfig(1 << 20, 100, 100), routing)));
+                seed, new QueryConfig(1 << 24, maxQueryMemoryBytes, new ScanConfig(1 << 20, 100), routing)));
     }
 
     /// Each tablet has four segments, and its rows take several small pages.

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Four simulated nodes with query engines. Queries go to the first.
 final class SimulatedQueryCluster {
+    static final QueryConfig CONFIG = QueryConfig.forHeap(1 << 30);
+
     /// The simulated time that passes whenever a query hands work to the event loop.
     private static final Duration STEP = Duration.ofMinutes(1);
 

@@ -93,8 +93,8 @@ public final class NodeServer {
         storage = process.createOnEventLoop(() -> new StorageService(node, StorageConfig.DEFAULT, process.registry));
         loader = process.createOnEventLoop(() -> new Loader(node, loadConfig, process.registry));
         pushes = process.createOnEventLoop(() -> new PushService(loader, process.registry));
-        engine = process.createOnEventLoop(() ->
-                new DistributedQueryEngine(node, storage.getReplicaReader(), QueryConfig.DEFAULT, process.registry));
+        engine = process.createOnEventLoop(() -> new DistributedQueryEngine(
+                node, storage.getReplicaReader(), QueryConfig.forHeap(machine.maxMemory()), process.registry));
     }
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.

@@ -296,7 +296,7 @@ final class StorageCluster {
 
     private static long[] decodeValues(ColumnChunk chunk) {
         var vector = new LongVector(DataType.BIGINT, chunk.getRowCount());
-        chunk.decodeBlocks(0, chunk.getBlockCount(), vector);
+        chunk.decodeRows(0, chunk.getRowCount(), vector);
         return vector.getValues();
     }
 }

@@ -100,7 +100,18 @@ public abstract sealed class ColumnVector permits LongVector, Int128Vector, Stri
         retainValues(rowIndexes, count);
     }
 
+    /// Moves `count` rows from `startRow` on to the start, and discards the others.
+    public final void retainRange(int startRow, int count) {
+        if (mayHaveNulls) {
+            System.arraycopy(nulls, startRow, nulls, 0, count);
+            Arrays.fill(nulls, count, nulls.length, false);
+        }
+        moveValuesToStart(startRow, count);
+    }
+
     abstract void resizeValues(int capacity);
+
+    abstract void moveValuesToStart(int startRow, int count);
 
     abstract void retainValues(int[] rowIndexes, int count);
 

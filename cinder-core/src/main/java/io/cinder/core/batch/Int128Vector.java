@@ -48,6 +48,12 @@ public final class Int128Vector extends ColumnVector {
     }
 
     @Override
+    void moveValuesToStart(int startRow, int count) {
+        System.arraycopy(highWords, startRow, highWords, 0, count);
+        System.arraycopy(lowWords, startRow, lowWords, 0, count);
+    }
+
+    @Override
     Object decodeValue(int rowIndex) {
         return new BigDecimal(
                 toBigInteger(highWords[rowIndex], lowWords[rowIndex]), getType().scale());

@@ -30,6 +30,11 @@ public final class LongVector extends ColumnVector {
     }
 
     @Override
+    void moveValuesToStart(int startRow, int count) {
+        System.arraycopy(values, startRow, values, 0, count);
+    }
+
+    @Override
     Object decodeValue(int rowIndex) {
         return Values.decodeLong(getType(), values[rowIndex]);
     }

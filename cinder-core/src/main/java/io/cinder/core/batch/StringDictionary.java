@@ -116,7 +116,8 @@ public final class StringDictionary {
         entryCount = 0;
     }
 
-    private long getWord(int offset) {
+    /// Returns eight bytes from `offset` on, little-endian.
+    public long getWord(int offset) {
         return (long) WORDS.get(bytes, offset);
     }
 }

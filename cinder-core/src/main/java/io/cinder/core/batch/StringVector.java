@@ -49,6 +49,11 @@ public final class StringVector extends ColumnVector {
     }
 
     @Override
+    void moveValuesToStart(int startRow, int count) {
+        System.arraycopy(codes, startRow, codes, 0, count);
+    }
+
+    @Override
     Object decodeValue(int rowIndex) {
         return dictionary.getString(codes[rowIndex]);
     }

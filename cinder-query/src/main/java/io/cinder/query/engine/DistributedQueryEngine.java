@@ -7,8 +7,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Environment;
-import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.Catalog;
@@ -17,15 +15,15 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
-import io.cinder.query.QueryDescription;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.SystemTable;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.OperatorFactory;
-import io.cinder.query.operator.QueryMemoryPool;
 import io.cinder.query.plan.PlanFormatter;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.ScanRouter;
@@ -38,19 +36,14 @@ import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.NormalizedQuery;
 import io.cinder.sql.planner.SourceTable;
-import io.cinder.sql.statement.StatementTemplate;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -61,6 +54,9 @@ public final class DistributedQueryEngine implements QueryEngine {
     private static final String WARM_UP_QUERY =
             "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
 
+    /// An estimate of the syntax tree, the relational algebra and the evaluators.
+    private static final long PLAN_BYTES_PER_TOKEN = 1 << 10;
+
     /// @param tables the stored tables by qualified name
     private record ResolvedQuery(LogicalPlan plan, long snapshotIndex, Map<String, TableSnapshot> tables) {}
 
@@ -69,6 +65,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final Environment environment;
     private final MetadataClient metadata;
     private final QueryMemoryPool memoryPool;
+    private final QueryAdmission admission;
     private final ScanRouter router;
     private final Histogram durations;
     private final SystemTableRegistry systemTables = new SystemTableRegistry();
@@ -80,14 +77,9 @@ public final class DistributedQueryEngine implements QueryEngine {
         environment = node.environment();
         metadata = node.metadata();
         memoryPool = new QueryMemoryPool(config.maxTotalMemoryBytes(), config.maxQueryMemoryBytes());
+        admission = new QueryAdmission(config);
         router = new ScanRouter(
-                environment,
-                node.clusterEpoch(),
-                node.rpc(),
-                metadata::findCachedNode,
-                config.routing(),
-                memoryPool,
-                registry);
+                environment, node.clusterEpoch(), node.rpc(), metadata::findCachedNode, config.routing(), registry);
         new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry)
                 .registerHandlers(node.rpc());
         durations = Histogram.builder()
@@ -97,8 +89,13 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("cinder_query_memory_bytes")
-                .help("Memory of hash tables, sort buffers and result pages")
+                .help("Memory that queries and scans have reserved")
                 .callback(callback -> callback.call((double) memoryPool.getUsedBytes()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("cinder_query_waiting")
+                .help("Queries that wait for running ones to finish")
+                .callback(callback -> callback.call(admission.getWaitingCount()))
                 .register(registry);
     }
 
@@ -117,7 +114,24 @@ public final class DistributedQueryEngine implements QueryEngine {
     @Override
     public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
         var deadline = new QueryDeadline(environment.scheduler(), session);
-        NormalizedQuery query = NormalizedQuery.of(sql, parameters);
+        admission.acquirePermit(deadline);
+        var resources = new QueryResources(deadline, memoryPool.openAccount());
+        resources.addCleanupAction(admission::releasePermit);
+        resources.addCleanupAction(() ->
+                durations.observe(Unit.nanosToSeconds(deadline.getElapsedTime().toNanos())));
+        try {
+            return startQuery(NormalizedQuery.of(sql, parameters), session, resources);
+        } catch (RuntimeException | Error failure) {
+            resources.close();
+            throw failure;
+        }
+    }
+
+    private QueryResult startQuery(NormalizedQuery query, QuerySession session, QueryResources resources) {
+        QueryDeadline deadline = resources.getDeadline();
+        MemoryAccount memory = resources.getMemory();
+        memory.addBytes(QueryAdmission.BASE_QUERY_BYTES
+                + PLAN_BYTES_PER_TOKEN * query.tokens().size());
         ResolvedQuery resolved = resolveQuery(query, session, deadline);
         Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> TabletSelector.selectTablets(
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
@@ -127,39 +141,20 @@ public final class DistributedQueryEngine implements QueryEngine {
                 session,
                 gather -> selectTablets.apply(gather).size());
 
-        var context = new ExecutionContext(memoryPool, deadline::checkActive);
-        List<GatherOperator> gathers = new ArrayList<>();
-        var factory = new OperatorFactory(
-                context,
-                source -> {
-                    if (source instanceof PlanNode.Gather gather) {
-                        gathers.add(new GatherOperator(
-                                environment.scheduler(), router, gather, selectTablets.apply(gather), deadline));
-                        return gathers.getLast();
-                    }
-                    return systemTables.openTable((PlanNode.SystemScan) source, session);
-                },
-                tasks -> deadline.awaitResult(runOnWorkers(tasks)));
+        var factory = new OperatorFactory(new ExecutionContext(memory, deadline::checkActive), (source, _) -> {
+            if (source instanceof PlanNode.Gather gather) {
+                var operator = new GatherOperator(
+                        environment.scheduler(), router, gather, selectTablets.apply(gather), deadline, memory);
+                resources.addCleanupAction(operator::close);
+                return operator;
+            }
+            return systemTables.openTable((PlanNode.SystemScan) source, session);
+        });
         return new RunningQuery(
                 describeColumns(query, resolved.plan(), root),
                 resolved.snapshotIndex(),
                 () -> factory.createOperator(root),
-                () -> {
-                    gathers.forEach(GatherOperator::close);
-                    context.close();
-                    durations.observe(
-                            Unit.nanosToSeconds(deadline.getElapsedTime().toNanos()));
-                });
-    }
-
-    @Override
-    public QueryDescription describeQuery(String sql, QuerySession session) {
-        int parameterCount = new StatementTemplate(sql).getParameterCount();
-        NormalizedQuery query = NormalizedQuery.of(sql, Arrays.asList(new Object[parameterCount]));
-        LogicalPlan plan = planQuery(query, session, new QueryDeadline(environment.scheduler(), session))
-                .plan();
-        return new QueryDescription(
-                describeColumns(query, plan, createPhysicalPlan(query, plan, session, _ -> 0)), parameterCount);
+                resources);
     }
 
     /// Plans with the cached catalog, and starts again if the snapshot shows that one of the tables has changed.
@@ -203,16 +198,6 @@ public final class DistributedQueryEngine implements QueryEngine {
         }
         getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
         return new CatalogPlan(catalog, plan);
-    }
-
-    private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks) {
-        return CompletableFuture.completedFuture(tasks)
-                .thenComposeAsync(
-                        _ -> Futures.allOf(tasks.stream()
-                                .map(task ->
-                                        environment.workers().submit(WorkClass.QUERY, Executors.callable(task, true)))
-                                .toList()),
-                        environment.scheduler());
     }
 
     private ClusterSnapshot takeSnapshot(List<TableId> tableIds, QueryDeadline deadline) {

@@ -3,6 +3,7 @@ package io.cinder.query.engine;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
@@ -18,11 +19,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/// Hands the pages of a [DistributedScan] from the event loop to the query's thread. It reuses no batch.
+/// Hands the pages of a [DistributedScan] from the event loop to the query's thread.
 final class GatherOperator implements Operator {
     private final Scheduler scheduler;
     private final List<DataType> types;
     private final QueryDeadline deadline;
+    private final MemoryAccount batchMemory;
     private final CompletableFuture<DistributedScan> scan;
     private Iterator<ByteBuffer> batches = Collections.emptyIterator();
 
@@ -31,26 +33,33 @@ final class GatherOperator implements Operator {
             ScanRouter router,
             PlanNode.Gather gather,
             List<ScanTarget> targets,
-            QueryDeadline deadline) {
+            QueryDeadline deadline,
+            MemoryAccount queryMemory) {
         this.scheduler = scheduler;
         this.types = gather.getTypes();
         this.deadline = deadline;
+        this.batchMemory = queryMemory.openChild();
         Duration timeout = deadline.checkActive();
-        this.scan =
-                CompletableFuture.supplyAsync(() -> router.startScan(gather.fragment(), targets, timeout), scheduler);
+        this.scan = CompletableFuture.supplyAsync(
+                () -> router.startScan(gather.fragment(), targets, timeout, queryMemory), scheduler);
     }
 
     @Override
     public @Nullable ColumnBatch readBatch() {
         while (!batches.hasNext()) {
+            batches = Collections.emptyIterator();
             Optional<List<ByteBuffer>> page =
                     deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readPage, scheduler));
             if (page.isEmpty()) {
+                batchMemory.close();
                 return null;
             }
             batches = page.get().iterator();
         }
-        return BatchCodec.decodeBatch(batches.next(), types);
+        ByteBuffer encoded = batches.next();
+        // Decoding adds NULL flags and string codes.
+        batchMemory.ensureSizeBytes(2L * encoded.remaining());
+        return BatchCodec.decodeBatch(encoded, types);
     }
 
     void close() {

@@ -26,13 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /// Logical plans by normalized text. They hold no literals, partitions or tablets. Thread-safe.
 final class PlanCache {
-    /// About two thousand dashboard queries. A plan's size follows the length of its text.
+    /// About two thousand dashboard queries. A plan's size follows the length of its text. It is not known in bytes,
+    /// so plans are softly referenced, and a small heap holds fewer.
     private static final long MAX_TOTAL_TEXT_LENGTH = 1 << 19;
 
     private record Key(String text, @Nullable String database, long catalogVersion) {}
 
     private final SystemTableRegistry systemTables;
     private final Cache<Key, LogicalPlan> plans = CacheBuilder.newBuilder()
+            .softValues()
             .maximumWeight(MAX_TOTAL_TEXT_LENGTH)
             .<Key, LogicalPlan>weigher((key, _) -> key.text().length())
             .build();

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeoutException;
 
 /// Enforces the timeout and the cancellation of one query on its caller's thread.
 final class QueryDeadline {
-    private static final long CANCELLATION_CHECK_INTERVAL_MILLIS = 50;
+    static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(50);
 
     private final Scheduler scheduler;
     private final QuerySession session;
@@ -45,7 +45,7 @@ final class QueryDeadline {
     <T> T awaitResult(CompletableFuture<T> future) {
         while (true) {
             try {
-                return future.get(CANCELLATION_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                return future.get(CANCELLATION_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException pending) {
                 checkActive();
             } catch (ExecutionException failure) {

@@ -2,29 +2,37 @@ package io.cinder.query.engine;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.QueryResult;
 import io.cinder.query.ResultColumn;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.Operator;
+import io.cinder.sql.expression.Vectors;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The result of a query, whose operators start at the first read.
 final class RunningQuery implements QueryResult {
+    /// A protocol assembles each row in a buffer that doubles, and copies it to another.
+    private static final int ENCODED_ROW_COPY_COUNT = 4;
+
     private final List<ResultColumn> columns;
     private final long snapshotIndex;
     private final Supplier<Operator> createRoot;
-    private final Runnable releaseResources;
+    private final MemoryAccount encodingMemory;
+    private final QueryResources resources;
     private @Nullable Operator root;
     private boolean isClosed;
 
     RunningQuery(
-            List<ResultColumn> columns, long snapshotIndex, Supplier<Operator> createRoot, Runnable releaseResources) {
+            List<ResultColumn> columns, long snapshotIndex, Supplier<Operator> createRoot, QueryResources resources) {
         this.columns = columns;
         this.snapshotIndex = snapshotIndex;
         this.createRoot = createRoot;
-        this.releaseResources = releaseResources;
+        this.encodingMemory = resources.getMemory().openChild();
+        this.resources = resources;
     }
 
     @Override
@@ -43,18 +51,20 @@ final class RunningQuery implements QueryResult {
         if (root == null) {
             root = createRoot.get();
         }
-        ColumnBatch batch;
-        do {
-            batch = root.readBatch();
-        } while (batch != null && batch.getRowCount() == 0);
-        return batch;
+        for (ColumnBatch batch = root.readBatch(); batch != null; batch = root.readBatch()) {
+            if (batch.getRowCount() > 0) {
+                encodingMemory.ensureSizeBytes(
+                        ENCODED_ROW_COPY_COUNT * Longs.max(Vectors.sumStringLengthsByRow(batch)));
+                return batch;
+            }
+        }
+        return null;
     }
 
     @Override
     public void close() {
-        if (!isClosed) {
-            isClosed = true;
-            releaseResources.run();
-        }
+        isClosed = true;
+        root = null;
+        resources.close();
     }
 }

@@ -4,10 +4,12 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
@@ -21,21 +23,19 @@ final class Accumulator {
             BigInteger.TEN.pow(DataType.MAX_DECIMAL_PRECISION).subtract(BigInteger.ONE);
 
     private final Aggregation.Kind kind;
+    private final MemoryAccount memory;
     private final ColumnVector state;
     private int groupCount;
     private final BitSet groupsWithRow = new BitSet();
 
-    Accumulator(Aggregation aggregation) {
+    Accumulator(Aggregation aggregation, MemoryAccount memory) {
+        this.memory = memory;
         kind = aggregation.kind();
         state = ColumnVector.create(aggregation.getType(), 0);
     }
 
-    long getSizeBytes() {
-        return Vectors.getSizeBytes(state);
-    }
-
     void setGroupCount(int totalGroupCount) {
-        state.ensureCapacity(totalGroupCount);
+        memory.growVector(state, totalGroupCount);
         if (kind != Aggregation.Kind.COUNT && kind != Aggregation.Kind.MERGE_COUNTS) {
             Arrays.fill(state.getNullsForWrite(), groupCount, totalGroupCount, true);
         }
@@ -174,7 +174,7 @@ final class Accumulator {
             int group = groups[row];
             if (!input.isNull(row)
                     && (state.isNull(group) || sign * Vectors.compareValues(input, row, state, group) > 0)) {
-                Vectors.copyValue(input, row, state, group);
+                storeValue(input, row, group);
             }
         }
     }
@@ -185,7 +185,14 @@ final class Accumulator {
                 throw new CinderException(ErrorCode.INVALID_QUERY, "A scalar subquery returned more than one row");
             }
             groupsWithRow.set(groups[row]);
-            Vectors.copyValue(input, row, state, groups[row]);
+            storeValue(input, row, groups[row]);
         }
+    }
+
+    private void storeValue(ColumnVector input, int row, int group) {
+        if (state instanceof StringVector strings) {
+            memory.growDictionary(strings.getDictionary(), 1, Vectors.getStringLength(input, row));
+        }
+        Vectors.copyValue(input, row, state, group);
     }
 }

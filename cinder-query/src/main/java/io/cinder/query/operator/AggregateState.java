@@ -5,6 +5,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
@@ -18,39 +19,32 @@ import org.jspecify.annotations.Nullable;
 
 /// The groups of a hash aggregation, with their accumulated values. One thread at a time.
 final class AggregateState {
+    private final MemoryAccount memory;
     private final List<Evaluator> keys;
     private final GroupTable groupTable;
     private final List<RunningCall> calls;
 
-    AggregateState(PlanNode.Aggregate plan) {
-        keys = Evaluator.compileExpressions(plan.keys());
-        groupTable = new GroupTable(Expression.getTypes(plan.keys()));
-        calls = plan.aggregations().stream().map(RunningCall::new).toList();
-    }
-
-    ColumnBatch evaluateKeys(ColumnBatch batch) {
-        return Evaluator.projectBatch(keys, batch);
+    AggregateState(PlanNode.Aggregate plan, ExecutionContext context) {
+        memory = context.memory();
+        keys = context.compileExpressions(plan.keys());
+        groupTable = new GroupTable(Expression.getTypes(plan.keys()), memory);
+        calls = plan.aggregations().stream()
+                .map(call -> new RunningCall(call, context))
+                .toList();
     }
 
     void addBatch(ColumnBatch batch) {
-        int[] groups = groupTable.addGroups(evaluateKeys(batch));
+        int[] groups = groupTable.addGroups(Evaluator.projectBatch(keys, batch));
         for (RunningCall call : calls) {
             call.addRows(batch, groups, groupTable.getGroupCount());
         }
-    }
-
-    long getSizeBytes() {
-        long sizeBytes = groupTable.getSizeBytes();
-        for (RunningCall call : calls) {
-            sizeBytes += call.getSizeBytes();
-        }
-        return sizeBytes;
     }
 
     Operator openResult() {
         int groupCount = groupTable.getGroupCount();
         List<ColumnVector> columns = new ArrayList<>(groupTable.decodeKeys());
         calls.forEach(call -> columns.add(call.getResult(groupCount)));
+        memory.addBytes((long) Integer.BYTES * groupCount);
         return new SliceOperator(new ColumnBatch(columns, groupCount), Vectors.createRange(0, groupCount));
     }
 
@@ -60,13 +54,15 @@ final class AggregateState {
         private final Accumulator accumulator;
         private final @Nullable GroupTable distinctValues;
 
-        RunningCall(Aggregation aggregation) {
-            arguments = Evaluator.compileExpressions(aggregation.arguments());
-            accumulator = new Accumulator(aggregation);
+        RunningCall(Aggregation aggregation, ExecutionContext context) {
+            arguments = context.compileExpressions(aggregation.arguments());
+            accumulator = new Accumulator(aggregation, context.memory());
             distinctValues = aggregation.distinct()
-                    ? new GroupTable(Lists.asList(
-                            DataType.BIGINT,
-                            Expression.getTypes(aggregation.arguments()).toArray(DataType[]::new)))
+                    ? new GroupTable(
+                            Lists.asList(
+                                    DataType.BIGINT,
+                                    Expression.getTypes(aggregation.arguments()).toArray(DataType[]::new)),
+                            context.memory())
                     : null;
         }
 
@@ -86,10 +82,6 @@ final class AggregateState {
         ColumnVector getResult(int groupCount) {
             accumulator.setGroupCount(groupCount);
             return accumulator.getResult();
-        }
-
-        long getSizeBytes() {
-            return accumulator.getSizeBytes() + (distinctValues == null ? 0 : distinctValues.getSizeBytes());
         }
 
         private static int[] selectNewValues(GroupTable knownValues, ColumnBatch values, int[] groups) {

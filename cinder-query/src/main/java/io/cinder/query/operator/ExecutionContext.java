@@ -1,38 +1,75 @@
 package io.cinder.query.operator;
 
-import java.util.IdentityHashMap;
-import java.util.Objects;
+import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.sql.expression.Evaluator;
+import io.cinder.sql.expression.Expression;
+import java.util.List;
 
-/// The limits of one tree of operators. One thread at a time.
-public final class ExecutionContext implements AutoCloseable {
-    private final QueryMemoryPool memoryPool;
-    private final Runnable activityCheck;
-    private final IdentityHashMap<Object, Long> sizesBytes = new IdentityHashMap<>();
-    private long usedBytes;
-
-    /// @param activityCheck throws once the query is cancelled or has timed out
-    public ExecutionContext(QueryMemoryPool memoryPool, Runnable activityCheck) {
-        this.memoryPool = memoryPool;
-        this.activityCheck = activityCheck;
-    }
-
+/// The limits of an operator. One thread at a time.
+///
+/// @param activityCheck throws once the query is cancelled or has timed out
+public record ExecutionContext(MemoryAccount memory, Runnable activityCheck) {
     public void checkActive() {
         activityCheck.run();
     }
 
-    /// Records the memory that `owner` now holds, and throws if that exceeds a limit.
-    public void setMemoryUsage(Object owner, long sizeBytes) {
-        long deltaBytes = sizeBytes - Objects.requireNonNullElse(sizesBytes.put(owner, sizeBytes), 0L);
-        if (deltaBytes != 0) {
-            usedBytes += deltaBytes;
-            memoryPool.changeUsage(deltaBytes, usedBytes);
-        }
+    /// Returns a context whose memory can be released separately.
+    ExecutionContext openChild() {
+        return new ExecutionContext(memory.openChild(), activityCheck);
     }
 
-    @Override
-    public void close() {
-        memoryPool.changeUsage(-usedBytes, 0);
-        usedBytes = 0;
-        sizesBytes.clear();
+    /// Returns evaluators that charge their vectors and strings to this context.
+    public List<Evaluator> compileExpressions(List<Expression> expressions) {
+        // The expressions run one after another, so only their results exist at the same time.
+        MemoryAccount vectorMemory = memory.openChild();
+        long resultRowBytes = expressions.stream()
+                .mapToLong(expression -> MemoryAccount.getVectorBytes(expression.type(), 1))
+                .sum();
+        return expressions.stream()
+                .map(expression -> compileExpression(expression, resultRowBytes, vectorMemory))
+                .toList();
+    }
+
+    private Evaluator compileExpression(Expression expression, long resultRowBytes, MemoryAccount vectorMemory) {
+        Evaluator evaluator = Evaluator.compileExpression(expression, memory::addBytes);
+        if (expression instanceof Expression.Reference) {
+            return evaluator;
+        }
+        long rowBytes = resultRowBytes + getOperandRowBytes(expression);
+        long branchDepth = getBranchDepth(expression);
+        return batch -> {
+            long inputCopyRowBytes = branchDepth
+                    * MemoryAccount.getVectorBytes(DataType.BIGINT, 1)
+                    * batch.getVectors().size();
+            vectorMemory.ensureSizeBytes((rowBytes + inputCopyRowBytes) * batch.getRowCount());
+            return evaluator.evaluateBatch(batch);
+        };
+    }
+
+    /// Returns the size per row of the intermediate vectors that exist at the same time.
+    private static long getOperandRowBytes(Expression expression) {
+        if (!(expression instanceof Expression.Call call)) {
+            return 0;
+        }
+        long heldBytes = 0;
+        long nestedBytes = 0;
+        for (Expression argument : call.arguments()) {
+            long argumentBytes = MemoryAccount.getVectorBytes(argument.type(), 1);
+            heldBytes = call.hasBranches() || call.isConnective() ? 3 * argumentBytes : heldBytes + argumentBytes;
+            nestedBytes = Math.max(nestedBytes, getOperandRowBytes(argument));
+        }
+        return heldBytes + nestedBytes;
+    }
+
+    /// Each level of branches holds a copy of the input rows that take it.
+    private static int getBranchDepth(Expression expression) {
+        return expression instanceof Expression.Call call
+                ? (call.hasBranches() ? 1 : 0)
+                        + call.arguments().stream()
+                                .mapToInt(ExecutionContext::getBranchDepth)
+                                .max()
+                                .orElse(0)
+                : 0;
     }
 }

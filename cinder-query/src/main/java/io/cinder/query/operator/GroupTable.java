@@ -7,6 +7,7 @@ import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.sql.expression.Vectors;
 import java.util.Arrays;
 import java.util.List;
@@ -18,14 +19,13 @@ import org.jspecify.annotations.Nullable;
 /// A key is a fixed number of words: one per column, with a string as its interned code; one more per wide decimal;
 /// and then one bit per column for NULL.
 final class GroupTable {
-    /// 2^64 divided by the golden ratio.
-    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private final MemoryAccount memory;
 
     private final List<DataType> types;
     private final List<StringInterner> interners;
     private final int[] wordOffsets;
     private final int keyWordCount;
-    private final HashIndex index = new HashIndex();
+    private final HashIndex index;
     private long[] groupWords = new long[0];
     private long[] rowWords = new long[0];
     private int[] rowGroups = new int[0];
@@ -34,9 +34,11 @@ final class GroupTable {
     /// Present if the key is one string. Its codes are then the groups, and no words are stored.
     private final @Nullable StringInterner onlyInterner;
 
-    GroupTable(List<DataType> types) {
+    GroupTable(List<DataType> types, MemoryAccount memory) {
+        this.memory = memory;
         this.types = types;
-        interners = types.stream().map(_ -> new StringInterner()).toList();
+        index = new HashIndex(memory);
+        interners = types.stream().map(_ -> new StringInterner(memory)).toList();
         onlyInterner = types.size() == 1 && types.getFirst().getPhysicalType() == PhysicalType.STRING
                 ? interners.getFirst()
                 : null;
@@ -51,40 +53,9 @@ final class GroupTable {
         }
     }
 
-    /// Returns a hash of each row, which is equal for equal keys in any batches.
-    static int[] hashKeys(ColumnBatch keys) {
-        int[] hashes = new int[keys.getRowCount()];
-        for (ColumnVector vector : keys.getVectors()) {
-            for (int row = 0; row < hashes.length; row++) {
-                // The low bits of the result are not those that select a slot of the index.
-                hashes[row] = (int) Long.reverseBytes((hashes[row] + getHashInput(vector, row)) * HASH_MULTIPLIER);
-            }
-        }
-        return hashes;
-    }
-
-    private static long getHashInput(ColumnVector vector, int row) {
-        if (vector.isNull(row)) {
-            return 0;
-        }
-        return switch (vector) {
-            case StringVector strings -> StringInterner.hashEntry(strings.getDictionary(), strings.getCodes()[row]);
-            case LongVector longs -> Vectors.getCanonicalValue(longs, row);
-            case Int128Vector wide -> wide.getLowWords()[row];
-        };
-    }
-
     /// Without key columns there is always one group.
     int getGroupCount() {
         return groupCount;
-    }
-
-    long getSizeBytes() {
-        long sizeBytes = index.getSizeBytes() + (long) Long.BYTES * groupWords.length;
-        for (StringInterner interner : interners) {
-            sizeBytes += interner.getSizeBytes();
-        }
-        return sizeBytes;
     }
 
     /// Returns the group of each row, in an array that may be longer and that the next call overwrites.
@@ -107,9 +78,7 @@ final class GroupTable {
 
     private int[] searchGroups(ColumnBatch keys, boolean addsGroups) {
         int rowCount = keys.getRowCount();
-        if (rowGroups.length < rowCount) {
-            rowGroups = new int[rowCount];
-        }
+        rowGroups = memory.growArray(rowGroups, rowCount);
         if (types.isEmpty()) {
             return rowGroups;
         }
@@ -118,9 +87,7 @@ final class GroupTable {
             groupCount = onlyInterner.getDictionary().getEntryCount();
             return rowGroups;
         }
-        if (rowWords.length < rowCount * keyWordCount) {
-            rowWords = new long[rowCount * keyWordCount];
-        }
+        rowWords = memory.growArray(rowWords, (long) rowCount * keyWordCount);
         Arrays.fill(rowWords, 0, rowCount * keyWordCount, 0);
         for (int column = 0; column < types.size(); column++) {
             encodeColumn(column, keys.getVector(column), rowCount, addsGroups);
@@ -132,6 +99,7 @@ final class GroupTable {
     }
 
     private StringVector decodeStringKeys(StringInterner interner) {
+        memory.addBytes(MemoryAccount.getVectorBytes(types.getFirst(), groupCount));
         var strings = new StringVector(types.getFirst(), groupCount);
         strings.shareDictionary(interner.getDictionary());
         Arrays.setAll(strings.getCodes(), group -> group);
@@ -162,6 +130,7 @@ final class GroupTable {
     }
 
     private ColumnVector decodeColumn(int column) {
+        memory.addBytes(MemoryAccount.getVectorBytes(types.get(column), groupCount));
         ColumnVector vector = ColumnVector.create(types.get(column), getGroupCount());
         if (vector instanceof StringVector strings) {
             strings.shareDictionary(interners.get(column).getDictionary());
@@ -189,9 +158,9 @@ final class GroupTable {
     private int searchIndex(int rowOffset, boolean addsGroups) {
         long mixed = 0;
         for (int word = 0; word < keyWordCount; word++) {
-            mixed = (Long.rotateLeft(mixed, Integer.SIZE) ^ rowWords[rowOffset + word]) * HASH_MULTIPLIER;
+            mixed = HashIndex.mixWord(mixed ^ rowWords[rowOffset + word]);
         }
-        int hash = (int) (mixed >>> Integer.SIZE);
+        int hash = (int) mixed;
         for (int slot = index.findSlot(hash, hash); ; slot = index.findSlot(hash, slot + 1)) {
             int group = index.getEntry(slot);
             if (group == HashIndex.ABSENT) {
@@ -214,7 +183,7 @@ final class GroupTable {
 
     private int storeKey(int group, int rowOffset) {
         if (groupWords.length < (group + 1) * keyWordCount) {
-            groupWords = Arrays.copyOf(groupWords, 2 * (group + 1) * keyWordCount);
+            groupWords = memory.growArray(groupWords, (group + 1L) * keyWordCount);
         }
         System.arraycopy(rowWords, rowOffset, groupWords, group * keyWordCount, keyWordCount);
         groupCount++;

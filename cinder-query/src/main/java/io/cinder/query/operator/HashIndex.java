@@ -1,19 +1,32 @@
 package io.cinder.query.operator;
 
+import io.cinder.query.memory.MemoryAccount;
+
 /// The slots of an open-addressing hash table whose entries, numbered from 0, the caller stores and compares.
 final class HashIndex {
     static final int ABSENT = -1;
+
+    /// 2^64 divided by the golden ratio.
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /// An index that fits the L2 cache grows fourfold, which moves a third as many entries as doubling.
+    private static final int MAX_FAST_GROWTH_SLOT_COUNT = 1 << 14;
+
+    private final MemoryAccount memory;
 
     /// A hash in the high half and the entry index plus one in the low half; 0 if empty.
     private long[] slots = new long[64];
     private int entryCount;
 
-    int getEntryCount() {
-        return entryCount;
+    HashIndex(MemoryAccount memory) {
+        this.memory = memory;
+        memory.addBytes((long) Long.BYTES * slots.length);
     }
 
-    long getSizeBytes() {
-        return (long) Long.BYTES * slots.length;
+    /// Returns a hash whose low bits depend on all bits of `word`.
+    static long mixWord(long word) {
+        long product = word * HASH_MULTIPLIER;
+        return Math.multiplyHigh(word, HASH_MULTIPLIER) ^ Long.rotateLeft(product, Integer.SIZE);
     }
 
     /// Returns the first slot from `start` on that is empty or has `hash`. A search starts at the hash itself.
@@ -55,7 +68,8 @@ final class HashIndex {
 
     private void growSlots() {
         long[] oldSlots = slots;
-        slots = new long[2 * oldSlots.length];
+        slots = memory.growArray(
+                new long[0], (oldSlots.length <= MAX_FAST_GROWTH_SLOT_COUNT ? 4L : 2L) * oldSlots.length);
         int mask = slots.length - 1;
         for (long content : oldSlots) {
             if (content != 0) {
@@ -66,5 +80,6 @@ final class HashIndex {
                 slots[slot] = content;
             }
         }
+        memory.addBytes((long) -Long.BYTES * oldSlots.length);
     }
 }

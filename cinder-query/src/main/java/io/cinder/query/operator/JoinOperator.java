@@ -33,22 +33,22 @@ final class JoinOperator implements Operator {
 
     private boolean isBuilt;
     private boolean isLeftFinished;
-    private Operator output = () -> null;
+    private Operator output = EMPTY;
 
     JoinOperator(Operator left, Operator right, PlanNode.Join plan, ExecutionContext context) {
         this.left = left;
         this.right = right;
         this.plan = plan;
         this.context = context;
-        leftKeys = compileKeys(plan, PlanNode.JoinKey::left);
-        conditions = Evaluator.compileExpressions(plan.conditions());
-        rightRows = new RowBuffer(plan.right().getTypes());
+        leftKeys = compileKeys(PlanNode.JoinKey::left);
+        conditions = context.compileExpressions(plan.conditions());
+        rightRows = new RowBuffer(plan.right().getTypes(), context);
         rightGroups = new GroupTable(
-                plan.keys().stream().map(key -> key.right().type()).toList());
+                plan.keys().stream().map(key -> key.right().type()).toList(), context.memory());
     }
 
-    private static List<Evaluator> compileKeys(PlanNode.Join plan, Function<PlanNode.JoinKey, Expression> side) {
-        return Evaluator.compileExpressions(plan.keys().stream().map(side).toList());
+    private List<Evaluator> compileKeys(Function<PlanNode.JoinKey, Expression> side) {
+        return context.compileExpressions(plan.keys().stream().map(side).toList());
     }
 
     @Override
@@ -68,7 +68,7 @@ final class JoinOperator implements Operator {
     }
 
     private void buildTable() {
-        List<Evaluator> rightKeys = compileKeys(plan, PlanNode.JoinKey::right);
+        List<Evaluator> rightKeys = compileKeys(PlanNode.JoinKey::right);
         IntStream.Builder groupsByRow = IntStream.builder();
         for (ColumnBatch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
             ColumnBatch keys = Evaluator.projectBatch(rightKeys, batch);
@@ -77,7 +77,6 @@ final class JoinOperator implements Operator {
                 groupsByRow.add(canMatch(keys, row) ? groups[row] : HashIndex.ABSENT);
             }
             rightRows.appendBatch(batch);
-            context.setMemoryUsage(this, rightRows.getSizeBytes() + rightGroups.getSizeBytes());
         }
         int[] groups = groupsByRow.build().toArray();
         firstRows = new int[rightGroups.getGroupCount()];

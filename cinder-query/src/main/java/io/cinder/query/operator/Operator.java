@@ -12,6 +12,8 @@ public interface Operator {
     /// A few columns of this length fit the L2 cache, and the cost per batch is negligible.
     int BATCH_ROW_COUNT = 4096;
 
+    Operator EMPTY = () -> null;
+
     /// Returns the next rows, possibly none, or null from the end on. They are read-only and valid until the next call.
     @Nullable
     ColumnBatch readBatch();

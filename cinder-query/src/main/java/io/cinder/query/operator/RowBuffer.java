@@ -2,19 +2,23 @@ package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.sql.expression.Vectors;
 import java.util.List;
 
 /// A growing copy of rows.
-final class RowBuffer {
+final class RowBuffer implements AutoCloseable {
     /// The arrays and boxed indexes with which an operator sorts or links each row.
-    private static final long ROW_OVERHEAD_BYTES = 32;
+    private static final long ROW_OVERHEAD_BYTES = 48;
 
     private final ColumnBatch rows;
+    private final MemoryAccount memory;
 
-    RowBuffer(List<DataType> types) {
+    RowBuffer(List<DataType> types, ExecutionContext context) {
         rows = ColumnBatch.create(types, 0);
+        memory = context.memory().openChild();
     }
 
     ColumnBatch getRows() {
@@ -30,20 +34,30 @@ final class RowBuffer {
     }
 
     void appendRows(ColumnBatch batch, int[] sourceRows) {
-        int start = rows.getRowCount();
-        rows.ensureCapacity(start + sourceRows.length);
+        memory.addBytes(ROW_OVERHEAD_BYTES * sourceRows.length);
         for (int column = 0; column < rows.getVectors().size(); column++) {
-            ColumnVector source = batch.getVector(column);
-            ColumnVector target = rows.getVector(column);
-            for (int index = 0; index < sourceRows.length; index++) {
-                Vectors.copyValue(source, sourceRows[index], target, start + index);
-            }
+            appendValues(batch.getVector(column), sourceRows, rows.getVector(column));
         }
-        rows.setRowCount(start + sourceRows.length);
+        rows.setRowCount(getRowCount() + sourceRows.length);
     }
 
-    long getSizeBytes() {
-        return ROW_OVERHEAD_BYTES * getRowCount()
-                + rows.getVectors().stream().mapToLong(Vectors::getSizeBytes).sum();
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    private void appendValues(ColumnVector source, int[] sourceRows, ColumnVector target) {
+        int start = getRowCount();
+        memory.growVector(target, (long) start + sourceRows.length);
+        if (target instanceof StringVector strings) {
+            long stringBytes = 0;
+            for (int row : sourceRows) {
+                stringBytes += Vectors.getStringLength(source, row);
+            }
+            memory.growDictionary(strings.getDictionary(), sourceRows.length, stringBytes);
+        }
+        for (int index = 0; index < sourceRows.length; index++) {
+            Vectors.copyValue(source, sourceRows[index], target, start + index);
+        }
     }
 }

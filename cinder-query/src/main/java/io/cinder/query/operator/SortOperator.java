@@ -4,7 +4,6 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.plan.PlanNode;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts in memory. With a limit it holds at most twice that many rows and one batch.
@@ -33,30 +32,29 @@ final class SortOperator implements Operator {
     }
 
     private Operator sortInput() {
-        var buffer = new RowBuffer(types);
+        var buffer = new RowBuffer(types, context);
         boolean isTruncated = false;
         ColumnBatch batch;
         while (limit > 0 && (batch = input.readBatch()) != null) {
             if (isTruncated) {
-                buffer.appendRows(batch, selectCandidates(batch, buffer.getRows()));
+                buffer.appendRows(batch, order.selectPrecedingRows(batch, buffer.getRows(), (int) limit - 1));
             } else {
                 buffer.appendBatch(batch);
             }
             if (buffer.getRowCount() / 2 >= limit) {
-                ColumnBatch rows = buffer.getRows();
-                buffer = new RowBuffer(types);
-                buffer.appendRows(rows, order.sortRows(rows, limit, context));
+                buffer = keepFirstRows(buffer);
                 isTruncated = true;
             }
-            context.setMemoryUsage(this, buffer.getSizeBytes());
         }
         return new SliceOperator(buffer.getRows(), order.sortRows(buffer.getRows(), limit, context));
     }
 
-    /// Returns the rows that precede the last of the `limit` sorted rows with which `buffered` begins.
-    private int[] selectCandidates(ColumnBatch batch, ColumnBatch buffered) {
-        return IntStream.range(0, batch.getRowCount())
-                .filter(row -> order.compareRows(batch, row, buffered, (int) limit - 1) < 0)
-                .toArray();
+    /// Replaces `buffer` by one with its first `limit` rows, in order.
+    private RowBuffer keepFirstRows(RowBuffer buffer) {
+        try (buffer) {
+            var firstRows = new RowBuffer(types, context);
+            firstRows.appendRows(buffer.getRows(), order.sortRows(buffer.getRows(), limit, context));
+            return firstRows;
+        }
     }
 }

@@ -1,12 +1,13 @@
 package io.cinder.query.operator;
 
+import com.google.common.base.Utf8;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.StringVector;
 import io.cinder.query.plan.OrderKey;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.WindowCall;
 import io.cinder.sql.expression.Casts;
-import io.cinder.sql.expression.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +26,7 @@ final class WindowOperator implements Operator {
         this.input = input;
         this.call = window.call();
         this.context = context;
-        this.buffer = new RowBuffer(window.input().getTypes());
+        this.buffer = new RowBuffer(window.input().getTypes(), context);
     }
 
     @Override
@@ -39,13 +40,14 @@ final class WindowOperator implements Operator {
     private Operator computeOutput() {
         for (ColumnBatch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
             buffer.appendBatch(batch);
-            context.setMemoryUsage(this, buffer.getSizeBytes());
         }
         var order = new RowOrder(Stream.concat(call.partitionKeys().stream(), call.orderKeys().stream())
                 .toList());
         sortedRows = order.sortRows(buffer.getRows(), PlanNode.NO_LIMIT, context);
-        ColumnVector arguments = Evaluator.compileExpression(call.argument()).evaluateBatch(buffer.getRows());
-        ColumnVector results = ColumnVector.create(call.type(), sortedRows.length);
+        ColumnVector arguments =
+                context.compileExpressions(List.of(call.argument())).getFirst().evaluateBatch(buffer.getRows());
+        ColumnVector results = ColumnVector.create(call.type(), 0);
+        context.memory().growVector(results, sortedRows.length);
         var frame = new WindowFrame(call, position -> arguments.getObject(sortedRows[position]));
         for (int start = 0, end; start < sortedRows.length; start = end) {
             end = findRunEnd(call.partitionKeys(), start, sortedRows.length);
@@ -76,6 +78,9 @@ final class WindowOperator implements Operator {
                 case DENSE_RANK -> denseRank;
                 case FIRST_VALUE, LAST_VALUE, COUNT, SUM, MIN, MAX -> frame.computeValue(frameStart, frameEnd);
             };
+            if (results instanceof StringVector strings && value instanceof String text) {
+                context.memory().growDictionary(strings.getDictionary(), 1, Utf8.encodedLength(text));
+            }
             results.setObject(sortedRows[position], value == null ? null : Casts.castValue(value, call.type()));
         }
     }

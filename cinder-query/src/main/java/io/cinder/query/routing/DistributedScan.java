@@ -12,8 +12,7 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
-import io.cinder.query.operator.ExecutionContext;
-import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
 import io.cinder.query.scan.ScanRequest.Page;
@@ -38,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 /// An *attempt* asks one node for several tablets, and its result cannot be split by tablet. The first attempt whose
 /// whole result has arrived is accepted, and every other attempt that shares a tablet with it is discarded. The reader
 /// sees only accepted attempts, so each tablet contributes exactly once, whenever a node fails.
+///
+/// Memory for a page is reserved before it is requested, and the request states that size.
 ///
 /// To bound memory, a scan with a large result is *split*: each attempt then has one tablet, and few run ahead of the
 /// reader. If even one tablet's result is too large to buffer, it is accepted early and streamed. Replicas order their
@@ -67,7 +68,7 @@ public final class DistributedScan {
     private final Environment environment;
     private final Scheduler scheduler;
     private final RoutingConfig config;
-    private final ExecutionContext memory;
+    private final MemoryAccount memory;
     private final PlanNode fragment;
     private final long deadlineNanos;
     private final List<Attempt> pendingAttempts = new ArrayList<>();
@@ -75,6 +76,9 @@ public final class DistributedScan {
     private final Queue<Attempt> readableAttempts = new ArrayDeque<>();
     private List<Tablet> tablets = List.of();
     private int unreadTabletCount;
+    /// The size of the batches that the reader holds until its next read.
+    private long readerBytes;
+
     private boolean isSplit;
     private Cancellable hedgeTimer = () -> {};
     private @Nullable CompletableFuture<Optional<List<ByteBuffer>>> reader;
@@ -84,14 +88,14 @@ public final class DistributedScan {
             ScanRouter router,
             Environment environment,
             RoutingConfig config,
-            QueryMemoryPool memoryPool,
+            MemoryAccount memory,
             PlanNode fragment,
             Duration timeout) {
         this.router = router;
         this.environment = environment;
         this.scheduler = environment.scheduler();
         this.config = config;
-        this.memory = new ExecutionContext(memoryPool, () -> {});
+        this.memory = memory;
         this.fragment = fragment;
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
@@ -100,6 +104,8 @@ public final class DistributedScan {
     public CompletableFuture<Optional<List<ByteBuffer>>> readPage() {
         var result = new CompletableFuture<Optional<List<ByteBuffer>>>();
         reader = result;
+        readerBytes = 0;
+        updateMemoryUsage();
         completeRead();
         return result;
     }
@@ -108,6 +114,7 @@ public final class DistributedScan {
         if (unreadTabletCount > 0) {
             failScan(new CinderException(ErrorCode.QUERY_CANCELLED, "The scan is closed"));
         }
+        memory.close();
     }
 
     void start(List<ScanTarget> targets) {
@@ -118,9 +125,6 @@ public final class DistributedScan {
     }
 
     private void sendAttempts(List<Tablet> requestedTablets, String reason) {
-        if (failure != null) {
-            return;
-        }
         Multiset<NodeId> busyNodeIds = HashMultiset.create();
         pendingAttempts.forEach(attempt ->
                 busyNodeIds.add(attempt.scan().getNodeId(), attempt.tablets().size()));
@@ -146,11 +150,19 @@ public final class DistributedScan {
     }
 
     private void sendAttempt(NodeId nodeId, List<Tablet> assigned, String reason) {
+        if (failure != null) {
+            return;
+        }
         List<ScanRequest.TabletVersion> versions = assigned.stream()
                 .map(tablet -> new ScanRequest.TabletVersion(tablet.target.tabletId(), tablet.target.version()))
                 .toList();
         var request = new ScanRequest.Start(
-                environment.random().nextLong(), router.getClusterEpoch(), fragment, versions, getRemainingTime());
+                environment.random().nextLong(),
+                router.getClusterEpoch(),
+                fragment,
+                versions,
+                getRemainingTime(),
+                getPageBytes(assigned.size()));
         var attempt = new Attempt(new RemoteScan(router, scheduler, nodeId, request), assigned);
         pendingAttempts.add(attempt);
         assigned.forEach(tablet -> tablet.pendingAttempts.add(attempt));
@@ -158,8 +170,17 @@ public final class DistributedScan {
         requestPage(attempt, error -> retryAttempt(attempt, error));
     }
 
+    /// Each tablet that can be requested at once has an equal share of the window.
+    private int getPageBytes(int tabletCount) {
+        int concurrentCount = isSplit ? MAX_READ_AHEAD_TABLET_COUNT : tablets.size();
+        return (int) Math.ceilDiv((long) config.windowBytes() * tabletCount, concurrentCount);
+    }
+
     private void requestPage(Attempt attempt, Consumer<CinderException> onFailure) {
-        Futures.addCallback(attempt.scan().requestPage(), scheduler, page -> receivePage(attempt, page), onFailure);
+        updateMemoryUsage();
+        if (failure == null) {
+            Futures.addCallback(attempt.scan().requestPage(), scheduler, page -> receivePage(attempt, page), onFailure);
+        }
     }
 
     private void receivePage(Attempt attempt, Page page) {
@@ -174,9 +195,14 @@ public final class DistributedScan {
     }
 
     private void advanceAttempt(Attempt attempt) {
-        boolean isCombined = attempt.tablets().size() > 1;
-        long maxBytes = isCombined ? config.maxCombinedResultBytes() : config.maxBufferedResultBytes();
-        if (!attempt.scan().isComplete() && attempt.scan().getBufferedBytes() <= maxBytes) {
+        boolean isCombined = !isSplit && tablets.size() > 1;
+        boolean fitsBuffer = isCombined
+                ? streamAttempts()
+                                .mapToLong(other -> other.scan().getBufferedBytes())
+                                .sum()
+                        <= config.maxCombinedResultBytes()
+                : attempt.scan().getBufferedBytes() <= config.maxBufferedResultBytes();
+        if (!attempt.scan().isComplete() && fitsBuffer) {
             requestPage(attempt, error -> retryAttempt(attempt, error));
         } else if (!attempt.scan().isComplete() && isCombined) {
             splitScan();
@@ -291,6 +317,8 @@ public final class DistributedScan {
     }
 
     private List<ByteBuffer> consumeBatches(Attempt attempt) {
+        readerBytes = attempt.scan().getBufferedBytes();
+        List<ByteBuffer> batches = attempt.scan().takeBatches();
         if (attempt.scan().isComplete()) {
             acceptedAttempts.remove(attempt);
             unreadTabletCount -= attempt.tablets().size();
@@ -298,17 +326,14 @@ public final class DistributedScan {
         } else {
             requestPage(attempt, this::failScan);
         }
-        List<ByteBuffer> batches = attempt.scan().takeBatches();
-        updateMemoryUsage();
         return batches;
     }
 
     private void updateMemoryUsage() {
         try {
-            memory.setMemoryUsage(
-                    this,
-                    streamAttempts()
-                            .mapToLong(attempt -> attempt.scan().getBufferedBytes())
+            memory.setSizeBytes(readerBytes
+                    + streamAttempts()
+                            .mapToLong(attempt -> attempt.scan().getReservedBytes())
                             .sum());
         } catch (CinderException exceeded) {
             failScan(exceeded);

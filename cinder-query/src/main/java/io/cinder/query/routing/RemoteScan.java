@@ -31,6 +31,7 @@ final class RemoteScan {
     /// Null after the last page.
     private @Nullable Request<Page> nextRequest;
 
+    private int nextPageBytes;
     private boolean isClosed;
 
     RemoteScan(ScanRouter router, Scheduler scheduler, NodeId nodeId, ScanRequest.Start start) {
@@ -40,6 +41,7 @@ final class RemoteScan {
         this.start = start;
         startNanos = scheduler.getNanoTime();
         nextRequest = start;
+        nextPageBytes = start.maxPageBytes();
     }
 
     NodeId getNodeId() {
@@ -52,6 +54,11 @@ final class RemoteScan {
 
     long getBufferedBytes() {
         return bufferedBytes;
+    }
+
+    /// Returns the buffered bytes and the maximum size of the next page.
+    long getReservedBytes() {
+        return bufferedBytes + (isComplete() ? 0 : nextPageBytes);
     }
 
     boolean isComplete() {
@@ -68,10 +75,11 @@ final class RemoteScan {
 
     void addPage(Page page) {
         batches.addAll(page.batches());
-        bufferedBytes +=
-                page.batches().stream().mapToLong(ByteBuffer::remaining).sum();
-        nextRequest =
-                page.last() ? null : new ScanRequest.Continue(start.scanId(), page.executionId(), page.pageIndex() + 1);
+        bufferedBytes += page.getSizeBytes();
+        nextPageBytes = Math.max(start.maxPageBytes(), page.nextBatchBytes());
+        nextRequest = page.last()
+                ? null
+                : new ScanRequest.Continue(start.scanId(), page.executionId(), page.pageIndex() + 1, nextPageBytes);
     }
 
     List<ByteBuffer> takeBatches() {

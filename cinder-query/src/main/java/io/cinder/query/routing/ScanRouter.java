@@ -8,7 +8,7 @@ import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
-import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -28,7 +28,7 @@ public final class ScanRouter {
     private final Rpc rpc;
     private final Function<NodeId, Optional<NodeDescriptor>> findNode;
     private final RoutingConfig config;
-    private final QueryMemoryPool memoryPool;
+
     private final Counter requestCount;
     private final Map<NodeId, Long> avoidedUntilNanos = new HashMap<>();
 
@@ -39,14 +39,13 @@ public final class ScanRouter {
             Rpc rpc,
             Function<NodeId, Optional<NodeDescriptor>> findNode,
             RoutingConfig config,
-            QueryMemoryPool memoryPool,
             PrometheusRegistry registry) {
         this.environment = environment;
         this.clusterEpoch = clusterEpoch;
         this.rpc = rpc;
         this.findNode = findNode;
         this.config = config;
-        this.memoryPool = memoryPool;
+
         requestCount = Counter.builder()
                 .name("cinder_query_scan_requests_total")
                 .help("Scans sent to nodes, by reason: first, split, hedge or retry")
@@ -55,8 +54,11 @@ public final class ScanRouter {
     }
 
     /// Runs `fragment` over `targets`. The caller reads the result to its end or closes it.
-    public DistributedScan startScan(PlanNode fragment, List<ScanTarget> targets, Duration timeout) {
-        var scan = new DistributedScan(this, environment, config, memoryPool, fragment, timeout);
+    ///
+    /// @param memory the account of the query, to which requested and received pages are charged
+    public DistributedScan startScan(
+            PlanNode fragment, List<ScanTarget> targets, Duration timeout, MemoryAccount memory) {
+        var scan = new DistributedScan(this, environment, config, memory.openChild(), fragment, timeout);
         scan.start(targets);
         return scan;
     }

@@ -1,5 +1,6 @@
 package io.cinder.query.scan;
 
+import com.google.common.collect.AbstractIterator;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
@@ -7,9 +8,13 @@ import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.sql.expression.Vectors;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Encodes batches for a scan response. The connection provides the checksum and the format version.
 ///
@@ -20,12 +25,37 @@ import java.util.List;
 public final class BatchCodec {
     private BatchCodec() {}
 
-    static ByteBuffer encodeBatch(ColumnBatch batch) {
+    /// Encodes `batch` in parts of at most `maxPartBytes`, or of one row. It does so lazily, because a repeated string
+    /// makes the parts far larger than the batch. Each part is charged to `memory`.
+    static Iterator<ByteBuffer> encodeBatch(ColumnBatch batch, int maxPartBytes, MemoryAccount memory) {
+        long[] stringBytes = Vectors.sumStringLengthsByRow(batch);
+        long fixedRowBytes = batch.getVectors().stream()
+                .mapToLong(BatchCodec::getFixedValueBytes)
+                .sum();
+        return new AbstractIterator<>() {
+            private int endRow;
+
+            @Override
+            protected @Nullable ByteBuffer computeNext() {
+                int startRow = endRow;
+                if (startRow == stringBytes.length) {
+                    return endOfData();
+                }
+                long sizeBytes = Integer.BYTES + (long) batch.getVectors().size();
+                do {
+                    sizeBytes += fixedRowBytes + stringBytes[endRow++];
+                } while (endRow < stringBytes.length
+                        && sizeBytes + fixedRowBytes + stringBytes[endRow] <= maxPartBytes);
+                memory.addBytes(sizeBytes);
+                boolean isWhole = endRow - startRow == stringBytes.length;
+                return encodeRows(
+                        isWhole ? batch : Vectors.gatherRows(batch, Vectors.createRange(startRow, endRow)), sizeBytes);
+            }
+        };
+    }
+
+    private static ByteBuffer encodeRows(ColumnBatch batch, long sizeBytes) {
         int rowCount = batch.getRowCount();
-        long sizeBytes = Integer.BYTES
-                + batch.getVectors().stream()
-                        .mapToLong(vector -> getMaxSizeBytes(vector, rowCount))
-                        .sum();
         ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(sizeBytes))
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(rowCount);
@@ -74,16 +104,11 @@ public final class BatchCodec {
         };
     }
 
-    private static long getMaxSizeBytes(ColumnVector vector, int rowCount) {
-        long sizeBytes =
-                1 + rowCount * (1 + (long) Long.BYTES * getWordArrays(vector).size());
-        if (vector instanceof StringVector strings) {
-            for (int row = 0; row < rowCount; row++) {
-                sizeBytes += Integer.BYTES
-                        + (strings.isNull(row) ? 0 : strings.getDictionary().getLength(strings.getCodes()[row]));
-            }
-        }
-        return sizeBytes;
+    private static long getFixedValueBytes(ColumnVector vector) {
+        return (vector.mayHaveNulls() ? 1L : 0L)
+                + (vector instanceof StringVector
+                        ? Integer.BYTES
+                        : (long) Long.BYTES * getWordArrays(vector).size());
     }
 
     private static void writeStrings(StringVector strings, int rowCount, ByteBuffer output) {

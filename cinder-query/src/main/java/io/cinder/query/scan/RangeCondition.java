@@ -12,6 +12,7 @@ import io.cinder.sql.expression.Comparison;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.storage.segment.ColumnChunk;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +50,18 @@ record RangeCondition(int columnIndex, long lower, long upper) {
         };
     }
 
+    /// Clears the bits of the blocks that have no value in the range.
+    void excludeBlocks(ColumnChunk chunk, BitSet blocks) {
+        for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
+            if (chunk.getMax(block) < lower || chunk.getMin(block) > upper) {
+                blocks.clear(block);
+            }
+        }
+    }
+
     /// Returns true if the statistics prove the condition for every row of the blocks.
-    boolean coversBlocks(ColumnChunk chunk, int firstBlock, int blockCount) {
-        for (int block = firstBlock; block < firstBlock + blockCount; block++) {
+    boolean coversBlocks(ColumnChunk chunk, int firstBlock, int endBlock) {
+        for (int block = firstBlock; block < endBlock; block++) {
             if (chunk.getNullCount(block) > 0 || chunk.getMin(block) < lower || chunk.getMax(block) > upper) {
                 return false;
             }

@@ -1,41 +1,50 @@
 package io.cinder.query.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.WorkClass;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /// One run of a scan on this node. It computes a page only on request, so a slow reader holds no thread. Event loop.
 ///
 /// Each task returns its own copy of every group, so more tasks add merge work on the receiving node. A scan therefore
-/// starts with few tasks, and doubles them for as long as tablets wait.
+/// starts with one task, and doubles them for as long as row groups wait and the node has idle workers.
 final class ScanExecution {
-    private static final int INITIAL_TASK_COUNT = 2;
+    /// A dashboard query has finished by then, and a long scan reaches 32 tasks within 15 ms.
+    private static final Duration TASK_DOUBLING_INTERVAL = Duration.ofMillis(3);
 
-    /// A dashboard query has taken most of its tablets by then, and a long scan reaches 32 tasks within 20 ms.
-    private static final Duration TASK_DOUBLING_INTERVAL = Duration.ofMillis(5);
+    /// A task can hold one row group, so a small heap gets fewer tasks.
+    private static final long TASK_MEMORY_BYTES = 32 << 20;
 
     private final Environment environment;
-    private final TaskFactory taskFactory;
+    private final ScanWorkers workers;
+    private final ScanRequest.Start request;
+    private final MemoryAccount memory;
     private final long executionId;
     private final List<OpenTablet> tablets = new ArrayList<>();
-    private final Queue<OpenTablet> unreadTablets = new ConcurrentLinkedQueue<>();
     private final List<ScanTask> tasks = new ArrayList<>();
 
-    /// What each task adds to the page that is being computed.
-    private final List<CompletableFuture<List<ByteBuffer>>> pageParts = new ArrayList<>();
-
+    /// The runs of tasks for the page that is being computed.
+    private final List<CompletableFuture<Void>> taskRuns = new ArrayList<>();
+    private final Queue<ByteBuffer> unsentBatches = new ArrayDeque<>();
+    private long unsentBytes;
+    private @Nullable RowGroupQueue rowGroups;
     private Cancellable doublingTimer = () -> {};
     private CompletableFuture<Page> currentPage = new CompletableFuture<>();
     private int pageIndex;
@@ -43,27 +52,24 @@ final class ScanExecution {
     /// Workers read it too.
     private volatile boolean isClosed;
 
-    @FunctionalInterface
-    interface TaskFactory {
-        /// @param activityCheck throws once the scan is closed
-        ScanTask createTask(Queue<OpenTablet> unreadTablets, Runnable activityCheck);
-    }
-
-    ScanExecution(Environment environment, TaskFactory taskFactory) {
+    ScanExecution(Environment environment, ScanWorkers workers, ScanRequest.Start request, MemoryAccount memory) {
         this.environment = environment;
-        this.taskFactory = taskFactory;
+        this.workers = workers;
+        this.request = request;
+        this.memory = memory;
         this.executionId = environment.random().nextLong();
     }
 
-    CompletableFuture<Page> start(ScanRequest.Start request, ReplicaReader replicas) {
+    CompletableFuture<Page> start(ReplicaReader replicas, ChunkCache cache) {
         currentPage = Futures.allOf(request.tablets().stream()
                         .map(tablet -> replicas.openSnapshot(tablet.tabletId(), tablet.version(), request.timeout())
                                 .thenApply(snapshot -> tablets.add(new OpenTablet(tablet.tabletId(), snapshot))))
                         .toList())
                 .thenCompose(_ -> {
                     checkOpen();
-                    unreadTablets.addAll(tablets);
-                    return computePage();
+                    rowGroups = new RowGroupQueue(tablets, cache);
+                    tasks.add(createTask());
+                    return computePage(request.maxPageBytes());
                 });
         return currentPage;
     }
@@ -73,10 +79,11 @@ final class ScanExecution {
     }
 
     /// Returns the current page again, or computes the next one.
-    CompletableFuture<Page> getPage(int requestedIndex) {
-        if (requestedIndex == pageIndex + 1 && currentPage.isDone()) {
+    CompletableFuture<Page> getPage(int requestedIndex, int maxPageBytes) {
+        if (requestedIndex == pageIndex + 1 && currentPage.state() == Future.State.SUCCESS) {
             pageIndex++;
-            currentPage = computePage();
+            memory.addBytes(-currentPage.resultNow().getSizeBytes());
+            currentPage = computePage(maxPageBytes);
         }
         return requestedIndex == pageIndex
                 ? currentPage
@@ -85,58 +92,84 @@ final class ScanExecution {
                         "Requested pageIndex=%d, but currentPageIndex=%d".formatted(requestedIndex, pageIndex)));
     }
 
+    /// Releases the snapshots and the memory as soon as no worker uses them.
+    void close() {
+        isClosed = true;
+        doublingTimer.cancel();
+        Futures.addCallback(currentPage, environment.scheduler(), _ -> releaseResources(), _ -> releaseResources());
+    }
+
     /// Any thread may call this.
-    void checkOpen() {
+    private void checkOpen() {
         if (isClosed) {
             throw new CinderException(ErrorCode.TIMEOUT, "The scan has expired or its caller has closed it");
         }
     }
 
-    /// Releases the snapshots as soon as no worker reads them.
-    void close() {
-        isClosed = true;
-        Futures.addCallback(currentPage, environment.scheduler(), _ -> releaseResources(), _ -> releaseResources());
-    }
-
     private void releaseResources() {
-        tasks.forEach(ScanTask::close);
+        tasks.clear();
+        unsentBatches.clear();
+        memory.close();
         tablets.forEach(tablet -> tablet.snapshot().close());
     }
 
-    private CompletableFuture<Page> computePage() {
-        pageParts.clear();
-        tasks.forEach(this::submitTask);
-        addTasks(INITIAL_TASK_COUNT);
-        return waitForParts(0)
-                .whenComplete((_, _) -> doublingTimer.cancel())
-                .thenApply(_ -> new Page(
-                        executionId,
-                        pageIndex,
-                        pageParts.stream()
-                                .flatMap(part -> part.resultNow().stream())
-                                .toList(),
-                        tasks.stream().allMatch(ScanTask::isFinished)));
-    }
-
-    private void addTasks(int targetCount) {
-        int maxCount = Math.min(tablets.size(), environment.workers().getParallelism(WorkClass.QUERY));
-        while (tasks.size() < Math.min(targetCount, maxCount) && !unreadTablets.isEmpty()) {
-            tasks.add(taskFactory.createTask(unreadTablets, this::checkOpen));
-            submitTask(tasks.getLast());
+    private CompletableFuture<Page> computePage(int maxPageBytes) {
+        taskRuns.clear();
+        if (unsentBytes < maxPageBytes) {
+            tasks.stream().filter(task -> !task.isFinished()).forEach(task -> runTask(task, maxPageBytes));
+            scheduleDoubling(maxPageBytes);
         }
-        if (tasks.size() < maxCount && !unreadTablets.isEmpty()) {
-            doublingTimer = environment.scheduler().schedule(TASK_DOUBLING_INTERVAL, () -> addTasks(2 * tasks.size()));
+        return waitForTasks(0).whenComplete((_, _) -> doublingTimer.cancel()).thenApply(_ -> takePage(maxPageBytes));
+    }
+
+    private Page takePage(int maxPageBytes) {
+        List<ByteBuffer> batches = new ArrayList<>();
+        long minUnsentBytes = unsentBytes - maxPageBytes;
+        while (!unsentBatches.isEmpty() && unsentBytes - unsentBatches.element().remaining() >= minUnsentBytes) {
+            batches.add(unsentBatches.remove());
+            unsentBytes -= batches.getLast().remaining();
         }
+        return new Page(
+                executionId,
+                pageIndex,
+                batches,
+                unsentBatches.isEmpty() ? 0 : unsentBatches.element().remaining(),
+                unsentBatches.isEmpty() && tasks.stream().allMatch(ScanTask::isFinished));
     }
 
-    private void submitTask(ScanTask task) {
-        pageParts.add(environment.workers().submit(WorkClass.QUERY, task::readBatches));
+    private void scheduleDoubling(int maxPageBytes) {
+        long maxTaskCount = Math.min(workers.getThreadCount(), memory.getMaxQueryBytes() / TASK_MEMORY_BYTES);
+        if (tasks.size() >= maxTaskCount) {
+            return;
+        }
+        doublingTimer = environment.scheduler().schedule(TASK_DOUBLING_INTERVAL, () -> {
+            if (!requireNonNull(rowGroups).isEmpty()) {
+                long targetCount = Math.min(2L * tasks.size(), maxTaskCount);
+                while (tasks.size() < targetCount && workers.hasIdleThread()) {
+                    tasks.add(createTask());
+                    runTask(tasks.getLast(), maxPageBytes);
+                }
+                scheduleDoubling(maxPageBytes);
+            }
+        });
     }
 
-    /// Also waits for the parts that are added meanwhile.
-    private CompletableFuture<Void> waitForParts(int firstIndex) {
-        return firstIndex == pageParts.size()
-                ? Futures.allOf(pageParts)
-                : pageParts.get(firstIndex).handle((_, _) -> firstIndex + 1).thenCompose(this::waitForParts);
+    private ScanTask createTask() {
+        return new ScanTask(
+                request.fragment(), requireNonNull(rowGroups), new ExecutionContext(memory, this::checkOpen));
+    }
+
+    private void runTask(ScanTask task, int maxPageBytes) {
+        taskRuns.add(workers.submitTask(() -> task.readBatches(maxPageBytes)).thenAccept(batches -> {
+            unsentBatches.addAll(batches);
+            batches.forEach(batch -> unsentBytes += batch.remaining());
+        }));
+    }
+
+    /// Also waits for the tasks that are added meanwhile.
+    private CompletableFuture<Void> waitForTasks(int firstIndex) {
+        return firstIndex == taskRuns.size()
+                ? Futures.allOf(taskRuns)
+                : taskRuns.get(firstIndex).handle((_, _) -> firstIndex + 1).thenCompose(this::waitForTasks);
     }
 }

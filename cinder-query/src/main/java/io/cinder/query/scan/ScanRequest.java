@@ -22,12 +22,20 @@ public sealed interface ScanRequest extends Message {
     /// @param scanId chosen at random by the caller
     /// @param clusterEpoch the epoch of the versions, which a recovered cluster assigns again to other rows
     /// @param timeout the node discards the scan after this
+    /// @param maxPageBytes the memory that the caller has reserved for the batches of the response
     @TypeId(450)
-    record Start(long scanId, int clusterEpoch, PlanNode fragment, List<TabletVersion> tablets, Duration timeout)
+    record Start(
+            long scanId,
+            int clusterEpoch,
+            PlanNode fragment,
+            List<TabletVersion> tablets,
+            Duration timeout,
+            int maxPageBytes)
             implements ScanRequest, Request<Page> {}
 
     @TypeId(451)
-    record Continue(long scanId, long executionId, int pageIndex) implements ScanRequest, Request<Page> {}
+    record Continue(long scanId, long executionId, int pageIndex, int maxPageBytes)
+            implements ScanRequest, Request<Page> {}
 
     /// Releases a scan before its last page.
     @TypeId(452)
@@ -35,5 +43,10 @@ public sealed interface ScanRequest extends Message {
 
     /// @param executionId differs if a duplicate of [Start] ran the scan again, whose pages may hold other rows
     /// @param batches in the form of [BatchCodec]
-    record Page(long executionId, int pageIndex, List<ByteBuffer> batches, boolean last) {}
+    /// @param nextBatchBytes the size of the first batch that did not fit, or 0
+    record Page(long executionId, int pageIndex, List<ByteBuffer> batches, int nextBatchBytes, boolean last) {
+        public long getSizeBytes() {
+            return batches.stream().mapToLong(ByteBuffer::remaining).sum();
+        }
+    }
 }

@@ -5,8 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.rpc.Rpc;
-import io.cinder.query.operator.ExecutionContext;
-import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -30,6 +29,7 @@ public final class ScanService {
     private final ScanConfig config;
     private final QueryMemoryPool memoryPool;
     private final ChunkCache cache;
+    private final ScanWorkers workers;
     private final Gauge openScanCount;
     private final Map<Long, OpenScan> scans = new HashMap<>();
 
@@ -45,6 +45,7 @@ public final class ScanService {
         this.replicas = replicas;
         this.config = config;
         this.memoryPool = memoryPool;
+        workers = new ScanWorkers(environment.workers());
         cache = new ChunkCache(config.chunkCacheBytes());
         openScanCount = Gauge.builder()
                 .name("cinder_query_open_scans")
@@ -78,28 +79,21 @@ public final class ScanService {
         }
         OpenScan existing = scans.get(request.scanId());
         if (existing != null) {
-            return existing.execution().getPage(0);
+            return existing.execution().getPage(0, request.maxPageBytes());
         }
         if (scans.size() >= config.maxScanCount()) {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.OVERLOADED,
                     "The node already runs maxScanCount=%d scans".formatted(config.maxScanCount())));
         }
-        var execution = new ScanExecution(
-                environment,
-                (tablets, activityCheck) -> new ScanTask(
-                        request.fragment(),
-                        tablets,
-                        cache,
-                        new ExecutionContext(memoryPool, activityCheck),
-                        config.taskPageSizeBytes()));
+        var execution = new ScanExecution(environment, workers, request, memoryPool.openAccount());
         scans.put(
                 request.scanId(),
                 new OpenScan(
                         execution,
                         environment.scheduler().schedule(request.timeout(), () -> closeScan(request.scanId()))));
         openScanCount.inc();
-        return closeAfterLastPage(request.scanId(), execution.start(request, replicas));
+        return closeAfterLastPage(request.scanId(), execution.start(replicas, cache));
     }
 
     private CompletableFuture<Page> continueScan(ScanRequest.Continue request) {
@@ -109,7 +103,8 @@ public final class ScanService {
                     ErrorCode.UNREACHABLE,
                     "scanId=%d has expired, or its node has restarted".formatted(request.scanId())));
         }
-        return closeAfterLastPage(request.scanId(), scan.execution().getPage(request.pageIndex()));
+        return closeAfterLastPage(
+                request.scanId(), scan.execution().getPage(request.pageIndex(), request.maxPageBytes()));
     }
 
     /// After a failure, which may concern only a duplicate request, the caller closes the scan.

@@ -2,60 +2,52 @@ package io.cinder.query.scan;
 
 import com.google.common.base.Suppliers;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.plan.PlanNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Supplier;
 
-/// Runs a fragment over some of a scan's tablets. One thread at a time.
+/// Runs a fragment over the row groups that it takes from a scan's queue. One thread at a time.
 final class ScanTask {
-    private final int pageSizeBytes;
-
-    private final ExecutionContext context;
+    private final MemoryAccount memory;
     private final Supplier<Operator> operator;
+    private Iterator<ByteBuffer> encodedBatches = Collections.emptyIterator();
     private boolean isFinished;
 
-    ScanTask(
-            PlanNode fragment,
-            Queue<OpenTablet> unreadTablets,
-            ChunkCache cache,
-            ExecutionContext context,
-            int pageSizeBytes) {
-        this.context = context;
-        this.pageSizeBytes = pageSizeBytes;
+    ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context) {
+        memory = context.memory();
         var factory = new OperatorFactory(
                 context,
-                scan -> new TabletScanOperator((PlanNode.TabletScan) scan, unreadTablets, cache, context),
-                tasks -> tasks.forEach(Runnable::run));
-        this.operator = Suppliers.memoize(() -> factory.createOperator(fragment));
+                (scan, scanContext) ->
+                        new TabletScanOperator((PlanNode.TabletScan) scan, rowGroups.openCursor(), scanContext));
+        operator = Suppliers.memoize(() -> factory.createOperator(fragment));
     }
 
     boolean isFinished() {
         return isFinished;
     }
 
-    /// Blocks, so it belongs in a worker.
-    List<ByteBuffer> readBatches() {
+    /// Returns batches of at least `pageBytes` in total unless the task finishes, and charges them to the scan. Blocks.
+    List<ByteBuffer> readBatches(int pageBytes) {
         List<ByteBuffer> batches = new ArrayList<>();
-        long sizeBytes = 0;
-        while (!isFinished && sizeBytes < pageSizeBytes) {
-            ColumnBatch batch = operator.get().readBatch();
-            isFinished = batch == null;
-            if (batch != null && batch.getRowCount() > 0) {
-                batches.add(BatchCodec.encodeBatch(batch));
+        for (long sizeBytes = 0; !isFinished && sizeBytes < pageBytes; ) {
+            if (encodedBatches.hasNext()) {
+                batches.add(encodedBatches.next());
                 sizeBytes += batches.getLast().remaining();
+            } else {
+                ColumnBatch batch = operator.get().readBatch();
+                isFinished = batch == null;
+                encodedBatches =
+                        batch == null ? Collections.emptyIterator() : BatchCodec.encodeBatch(batch, pageBytes, memory);
             }
         }
-        context.setMemoryUsage(this, sizeBytes);
         return batches;
-    }
-
-    void close() {
-        context.close();
     }
 }

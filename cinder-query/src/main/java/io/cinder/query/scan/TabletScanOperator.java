@@ -6,68 +6,49 @@ import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.storage.replica.TabletSnapshot;
-import io.cinder.storage.segment.SegmentSelection;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/// Takes tablets from a queue that it shares with the other tasks of a scan, and reads all their segments.
+/// Reads row groups for as long as its cursor finds any, and reports damaged segments.
 final class TabletScanOperator implements Operator {
-    private final Queue<OpenTablet> unreadTablets;
-    private final ChunkCache cache;
+    private final RowGroupQueue.Cursor cursor;
     private final ExecutionContext context;
-    private final SegmentReader reader;
-    private final Queue<Operator> segments = new ArrayDeque<>();
+    private final RowGroupReader reader;
+    private RowGroupQueue.@Nullable RowGroup rowGroup;
+    private Operator batches = EMPTY;
 
-    TabletScanOperator(
-            PlanNode.TabletScan scan, Queue<OpenTablet> unreadTablets, ChunkCache cache, ExecutionContext context) {
-        this.unreadTablets = unreadTablets;
-        this.cache = cache;
+    TabletScanOperator(PlanNode.TabletScan scan, RowGroupQueue.Cursor cursor, ExecutionContext context) {
+        this.cursor = cursor;
         this.context = context;
-        this.reader = new SegmentReader(scan);
+        this.reader = new RowGroupReader(scan, context);
     }
 
     @Override
     public @Nullable ColumnBatch readBatch() {
+        try {
+            return readRows();
+        } catch (CinderException failure) {
+            if (rowGroup != null && TabletSnapshot.isDamage(failure)) {
+                rowGroup.snapshot().reportCorruption(rowGroup.selection());
+            }
+            throw failure;
+        }
+    }
+
+    private @Nullable ColumnBatch readRows() {
         while (true) {
             context.checkActive();
-            if (segments.isEmpty()) {
-                OpenTablet tablet = unreadTablets.poll();
-                if (tablet == null) {
+            ColumnBatch batch = batches.readBatch();
+            if (batch == null) {
+                // A failure to open the next tablet must not be attributed to the previous row group.
+                rowGroup = null;
+                rowGroup = cursor.takeRowGroup();
+                if (rowGroup == null) {
                     return null;
                 }
-                openSegments(tablet);
-                continue;
-            }
-            ColumnBatch batch = segments.element().readBatch();
-            if (batch == null) {
-                segments.remove();
+                batches = reader.openRowGroup(rowGroup);
             } else if (batch.getRowCount() > 0) {
                 return batch;
             }
-        }
-    }
-
-    private void openSegments(OpenTablet tablet) {
-        List<SegmentSelection> selections = tablet.snapshot().openSegments();
-        List<ChunkCache.CachedSegment> cachedSegments = cache.openTablet(tablet.tabletId(), selections);
-        for (int index = 0; index < selections.size(); index++) {
-            SegmentSelection selection = selections.get(index);
-            Operator cursor = reader.openSegment(selection, cachedSegments.get(index));
-            segments.add(() -> readSegment(tablet.snapshot(), selection, cursor));
-        }
-    }
-
-    private static @Nullable ColumnBatch readSegment(
-            TabletSnapshot snapshot, SegmentSelection selection, Operator cursor) {
-        try {
-            return cursor.readBatch();
-        } catch (CinderException failure) {
-            if (TabletSnapshot.isDamage(failure)) {
-                snapshot.reportCorruption(selection);
-            }
-            throw failure;
         }
     }
 }

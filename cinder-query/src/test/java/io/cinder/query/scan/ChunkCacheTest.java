@@ -31,7 +31,7 @@ class ChunkCacheTest {
             .schema();
 
     /// Holds two of this test's chunks.
-    private final ChunkCache cache = new ChunkCache(1500);
+    private final ChunkCache cache = new ChunkCache(1000);
 
     private final SegmentSelection first = createSegment();
     private final SegmentSelection second = createSegment();
@@ -52,7 +52,7 @@ class ChunkCacheTest {
         scanTablet(3, createSegment());
         assertThat(scanTablet(1, first)).isSameAs(retained);
         assertThat(scanTablet(2, second, createSegment(), createSegment())).isNotSameAs(evicted);
-        assertThat(cache.getSizeBytes()).isBetween(1L, 1500L);
+        assertThat(cache.getSizeBytes()).isBetween(1L, 1000L);
     }
 
     @Test
@@ -74,7 +74,7 @@ class ChunkCacheTest {
         new SegmentMerger().mergeSegments(SCHEMA, inputs, Channels.newChannel(bytes)::write);
         var merged = new SegmentSelection(
                 Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray()))), VersionSet.ALL);
-        ChunkCache.CachedSegment segment =
+        CachedSegment segment =
                 cache.openTablet(new TabletId(1), List.of(merged)).getFirst();
         assertThat(segment.getVersionFilter(VersionSet.ofRange(1, 1).union(VersionSet.ofRange(200, 200)))
                         .acceptsAllRows())
@@ -89,7 +89,7 @@ class ChunkCacheTest {
     /// Reads all segments, and returns the chunk of the first.
     private ColumnChunk scanTablet(int tabletId, SegmentSelection... segments) {
         return cache.openTablet(new TabletId(tabletId), List.of(segments)).stream()
-                .map(segment -> segment.readChunk(0, SCHEMA.columns().getFirst()))
+                .map(segment -> segment.readChunk(0, SCHEMA.columns().getFirst(), _ -> {}))
                 .toList()
                 .getFirst();
     }

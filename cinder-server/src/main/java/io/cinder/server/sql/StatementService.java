@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.StatementParser;
 import io.cinder.sql.statement.TokenCursor;
@@ -26,13 +27,14 @@ import org.slf4j.LoggerFactory;
 public final class StatementService {
     private static final Logger LOG = LoggerFactory.getLogger(StatementService.class);
 
-    /// A statement of the maximum size holds about 100 MB of text and tokens, so only a few large ones run at once.
+    /// A statement of this length or more can hold about 100 MB of text and tokens.
     private static final int LARGE_STATEMENT_LENGTH = 256 << 10;
 
-    private static final long HEAP_BYTES_PER_LARGE_STATEMENT = 1L << 30;
+    /// The characters of all running statements: one large statement per GiB of heap.
+    private static final int MAX_TOTAL_LENGTH =
+            Math.toIntExact(Runtime.getRuntime().maxMemory() / ((1 << 30) / LARGE_STATEMENT_LENGTH));
 
-    private final Semaphore largeStatementPermits =
-            new Semaphore((int) Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_LARGE_STATEMENT));
+    private final Semaphore characterPermits = new Semaphore(MAX_TOTAL_LENGTH, true);
     private final NodeContext node;
     private final Authenticator authenticator;
     private final SessionRegistry sessions = new SessionRegistry();
@@ -82,7 +84,7 @@ public final class StatementService {
         var context = new StatementContext(node, session, sql);
         session.setRunningStatement(context);
         try {
-            if (sql.length() >= LARGE_STATEMENT_LENGTH) {
+            if (sql.length() > StatementBudget.UNCOUNTED_BYTES) {
                 admitLargeStatement(context);
             }
             context.refreshAccount(authenticator);
@@ -106,10 +108,11 @@ public final class StatementService {
     }
 
     private void admitLargeStatement(StatementContext context) {
-        while (!Uninterruptibles.tryAcquireUninterruptibly(largeStatementPermits, Duration.ofMillis(100))) {
+        int permitCount = Math.min(context.getSql().length(), Math.min(LARGE_STATEMENT_LENGTH, MAX_TOTAL_LENGTH));
+        while (!Uninterruptibles.tryAcquireUninterruptibly(characterPermits, permitCount, Duration.ofMillis(100))) {
             context.checkNotCancelled();
         }
-        context.addCleanupAction(largeStatementPermits::release);
+        context.addCleanupAction(() -> characterPermits.release(permitCount));
     }
 
     private StatementResult dispatchStatement(TokenCursor tokens, StatementContext context) {

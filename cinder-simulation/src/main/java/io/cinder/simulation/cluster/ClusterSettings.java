@@ -43,11 +43,12 @@ record ClusterSettings(
                         /* slotCount= */ random.nextInt(1, 4),
                         /* chunkBytes= */ 64 << random.nextInt(4),
                         /* bufferBytes= */ 256 << random.nextInt(6)),
-                RoutingConfig.DEFAULT.withResultLimits(random.nextBoolean() ? 4 << 10 : 16 << 20, 64 << 20),
-                new ScanConfig(
-                        random.nextInt(32 << 10),
-                        random.nextBoolean() ? 1 << 10 : 1 << 20,
-                        ScanConfig.DEFAULT.maxScanCount()));
+                RoutingConfig.forHeap(1 << 30)
+                        .withResultLimits(
+                                random.nextBoolean() ? 16 << 10 : 8 << 20,
+                                random.nextBoolean() ? 16 << 10 : 64 << 20,
+                                64 << 20),
+                new ScanConfig(random.nextInt(32 << 10), ScanConfig.DEFAULT_MAX_SCAN_COUNT));
     }
 
     private static CoordinatorConfig drawCoordinatorConfig(RandomGenerator random) {

@@ -15,7 +15,7 @@ import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transport.Address;
-import io.cinder.query.operator.QueryMemoryPool;
+import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.scan.ScanService;
 import io.cinder.storage.NodeRegistration;
@@ -140,7 +140,6 @@ public final class SimulatedNode extends SimulatedServer {
                 context.rpc(),
                 context.metadata()::findCachedNode,
                 settings.routing(),
-                memoryPool,
                 registry);
         exitWhenTerminated(storage.getTermination());
         return storage.start().thenApply(_ -> new Services(context, storage, loader, pushes, router));

@@ -73,7 +73,7 @@ final class ReplicaScan {
     private static ColumnVector readColumn(Segment segment, int rowGroupIndex, Column column) {
         ColumnChunk chunk = segment.readChunk(rowGroupIndex, column);
         ColumnVector vector = ColumnVector.create(column.type(), chunk.getRowCount());
-        chunk.decodeBlocks(0, chunk.getBlockCount(), vector);
+        chunk.decodeRows(0, chunk.getRowCount(), vector);
         return vector;
     }
 }

@@ -4,6 +4,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.TabletSelector;
@@ -24,7 +25,12 @@ final class RoutedScan {
     static CompletableFuture<List<Payload.Row>> scanTable(SimulatedNode.Services node, TableSnapshot table) {
         TableSchema schema = table.descriptor().getSchema();
         var plan = new PlanNode.TabletScan(schema.columns(), List.of());
-        DistributedScan scan = node.router().startScan(plan, TabletSelector.selectTablets(table, plan, null), TIMEOUT);
+        DistributedScan scan = node.router()
+                .startScan(
+                        plan,
+                        TabletSelector.selectTablets(table, plan, null),
+                        TIMEOUT,
+                        new QueryMemoryPool(Long.MAX_VALUE, Long.MAX_VALUE).openAccount());
         return readPages(scan, schema, new ArrayList<>()).whenComplete((_, _) -> scan.close());
     }
 

@@ -3,6 +3,7 @@ package io.cinder.sql.expression;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
 import java.util.Arrays;
 import java.util.List;
@@ -14,26 +15,27 @@ final class Conditionals {
     private Conditionals() {}
 
     /// A branch is evaluated only for the rows that take it, so that a condition can guard against an error.
-    static ColumnVector evaluateCase(List<Evaluator> arguments, DataType type, ColumnBatch batch) {
+    static ColumnVector evaluateCase(List<Evaluator> arguments, DataType type, ColumnBatch batch, StringMeter meter) {
         ColumnVector result = ColumnVector.create(type, batch.getRowCount());
         int[] pendingRows = Vectors.createRange(0, batch.getRowCount());
         for (int index = 0; index + 1 < arguments.size(); index += 2) {
             var condition = (LongVector) evaluateRows(arguments.get(index), batch, pendingRows);
             IntPredicate isTrue = row -> !condition.isNull(row) && condition.getValues()[row] != 0;
             int[] matchingRows = filterRows(pendingRows, isTrue);
-            scatterValues(evaluateRows(arguments.get(index + 1), batch, matchingRows), result, matchingRows);
+            scatterValues(evaluateRows(arguments.get(index + 1), batch, matchingRows), result, matchingRows, meter);
             pendingRows = filterRows(pendingRows, isTrue.negate());
         }
-        scatterValues(evaluateRows(arguments.getLast(), batch, pendingRows), result, pendingRows);
+        scatterValues(evaluateRows(arguments.getLast(), batch, pendingRows), result, pendingRows, meter);
         return result;
     }
 
-    static ColumnVector evaluateCoalesce(List<Evaluator> arguments, DataType type, ColumnBatch batch) {
+    static ColumnVector evaluateCoalesce(
+            List<Evaluator> arguments, DataType type, ColumnBatch batch, StringMeter meter) {
         ColumnVector result = ColumnVector.create(type, batch.getRowCount());
         int[] pendingRows = Vectors.createRange(0, batch.getRowCount());
         for (Evaluator argument : arguments) {
             ColumnVector values = evaluateRows(argument, batch, pendingRows);
-            scatterValues(values, result, pendingRows);
+            scatterValues(values, result, pendingRows, meter);
             pendingRows = filterRows(pendingRows, values::isNull);
         }
         return result;
@@ -70,8 +72,11 @@ final class Conditionals {
                 .toArray();
     }
 
-    private static void scatterValues(ColumnVector source, ColumnVector target, int[] targetRows) {
+    private static void scatterValues(ColumnVector source, ColumnVector target, int[] targetRows, StringMeter meter) {
         for (int index = 0; index < targetRows.length; index++) {
+            if (source instanceof StringVector) {
+                meter.reserveStoredValue(Vectors.getStringLength(source, index));
+            }
             Vectors.copyValue(source, index, target, targetRows[index]);
         }
     }

@@ -9,9 +9,10 @@ import java.util.Arrays;
 final class ConstantEvaluator implements Evaluator {
     private final ColumnVector value;
 
-    ConstantEvaluator(Expression.Constant constant) {
+    ConstantEvaluator(Expression.Constant constant, StringMeter meter) {
         value = ColumnVector.create(constant.type(), 1);
         value.setObject(0, constant.getValue());
+        meter.reserveConstant(Vectors.getStringLength(value, 0));
     }
 
     /// The result is not cached, because an IN list can have many thousands of constants.

@@ -9,6 +9,9 @@ import java.util.List;
 
 /// Evaluates calls of constants during planning.
 public final class ConstantFolder {
+    /// A longer string is computed during execution, where its memory is limited.
+    private static final int MAX_FOLDED_STRING_BYTES = 4096;
+
     private ConstantFolder() {}
 
     /// Keeps a call that fails, because it may be in a branch that no row takes.
@@ -23,9 +26,8 @@ public final class ConstantFolder {
     /// Throws the error of any call that could not be folded and that every row would evaluate.
     public static void checkConstants(Expression expression) {
         if (expression instanceof Call call) {
-            boolean hasBranches =
-                    call.function().equals("case") || call.function().equals("coalesce");
-            (hasBranches ? call.arguments().subList(0, 1) : call.arguments()).forEach(ConstantFolder::checkConstants);
+            (call.hasBranches() ? call.arguments().subList(0, 1) : call.arguments())
+                    .forEach(ConstantFolder::checkConstants);
             evaluateIfConstant(call);
         }
     }
@@ -35,6 +37,8 @@ public final class ConstantFolder {
             return call;
         }
         ColumnVector result = Evaluator.compileExpression(call).evaluateBatch(new ColumnBatch(List.of(), 1));
-        return Constant.of(result.getObject(0), call.type());
+        return Vectors.getStringLength(result, 0) > MAX_FOLDED_STRING_BYTES
+                ? call
+                : Constant.of(result.getObject(0), call.type());
     }
 }

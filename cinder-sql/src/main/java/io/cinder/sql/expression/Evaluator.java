@@ -5,6 +5,7 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /// A compiled expression. Not thread-safe.
 @FunctionalInterface
@@ -13,18 +14,14 @@ public interface Evaluator {
     /// results. A later call does not change it.
     ColumnVector evaluateBatch(ColumnBatch batch);
 
+    /// The strings that the result computes for one batch may use a sixteenth of the heap.
     static Evaluator compileExpression(Expression expression) {
-        return switch (expression) {
-            case Expression.Reference reference -> batch -> batch.getVector(reference.columnIndex());
-            case Expression.Constant constant -> new ConstantEvaluator(constant);
-            case Expression.Call call ->
-                MembershipEvaluator.tryCompile(call)
-                        .orElseGet(() -> compileCall(call, compileExpressions(call.arguments())));
-        };
+        return new ExpressionCompiler(StringMeter.createStandalone()).compileRoot(expression);
     }
 
-    static List<Evaluator> compileExpressions(List<Expression> expressions) {
-        return expressions.stream().map(Evaluator::compileExpression).toList();
+    /// @param reserveBytes gets each increase of the memory for strings before it is allocated, and may throw
+    static Evaluator compileExpression(Expression expression, LongConsumer reserveBytes) {
+        return new ExpressionCompiler(new StringMeter(reserveBytes)).compileRoot(expression);
     }
 
     /// Returns a batch with one column per evaluator.
@@ -59,18 +56,5 @@ public interface Evaluator {
             count += nulls[row] ? 0 : (int) values[row];
         }
         return count == rows.length ? rows : Arrays.copyOf(rows, count);
-    }
-
-    private static Evaluator compileCall(Expression.Call call, List<Evaluator> arguments) {
-        return switch (call.function()) {
-            case "case" -> batch -> Conditionals.evaluateCase(arguments, call.type(), batch);
-            case "coalesce" -> batch -> Conditionals.evaluateCoalesce(arguments, call.type(), batch);
-            case "and" -> batch -> Conditionals.evaluateConnective(arguments, 0, batch);
-            case "or" -> batch -> Conditionals.evaluateConnective(arguments, 1, batch);
-            default -> {
-                Evaluator kernel = Kernels.createKernel(call);
-                yield batch -> kernel.evaluateBatch(projectBatch(arguments, batch));
-            }
-        };
     }
 }

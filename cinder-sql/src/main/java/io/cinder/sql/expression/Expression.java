@@ -50,6 +50,15 @@ public sealed interface Expression {
     /// A function or operator, whose arguments already have the types that it requires.
     @TypeId(3)
     record Call(String function, List<Expression> arguments, DataType type) implements Expression {
+        /// Returns whether the arguments after the first are evaluated only for some rows.
+        public boolean hasBranches() {
+            return function.equals("case") || function.equals("coalesce");
+        }
+
+        public boolean isConnective() {
+            return function.equals("and") || function.equals("or");
+        }
+
         @Override
         public String toString() {
             return arguments.stream().map(Object::toString).collect(Collectors.joining(", ", function + "(", ")"));

@@ -15,8 +15,8 @@ final class MembershipEvaluator implements Evaluator {
     private final Evaluator operand;
     private final ColumnVector members;
 
-    private MembershipEvaluator(Expression operand, List<Object> sortedValues) {
-        this.operand = Evaluator.compileExpression(operand);
+    private MembershipEvaluator(Expression operand, List<Object> sortedValues, ExpressionCompiler compiler) {
+        this.operand = compiler.compileOperand(operand);
         members = ColumnVector.create(operand.type(), sortedValues.size());
         for (int index = 0; index < sortedValues.size(); index++) {
             members.setObject(index, sortedValues.get(index));
@@ -24,7 +24,7 @@ final class MembershipEvaluator implements Evaluator {
     }
 
     /// Returns nothing unless `condition` is an OR of equalities of one operand with constants other than NULL.
-    static Optional<Evaluator> tryCompile(Expression.Call condition) {
+    static Optional<Evaluator> tryCompile(Expression.Call condition, ExpressionCompiler compiler) {
         List<Expression> alternatives = condition.function().equals("or") ? condition.arguments() : List.of();
         Set<Expression> operands = new HashSet<>();
         List<Object> values = new ArrayList<>();
@@ -41,7 +41,7 @@ final class MembershipEvaluator implements Evaluator {
             return Optional.empty();
         }
         values.sort(Casts::compareValues);
-        return Optional.of(new MembershipEvaluator(operands.iterator().next(), values));
+        return Optional.of(new MembershipEvaluator(operands.iterator().next(), values, compiler));
     }
 
     @Override

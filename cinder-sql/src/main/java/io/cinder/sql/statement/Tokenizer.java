@@ -13,7 +13,8 @@ public final class Tokenizer {
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?+");
 
     /// A token takes about 80 bytes, so a statement of one-character tokens could otherwise exhaust the heap.
-    private static final int MAX_TOKEN_COUNT = 500_000;
+    private static final int MAX_TOKEN_COUNT =
+            (int) Math.min(500_000, Runtime.getRuntime().maxMemory() / 1024);
 
     private final String sql;
     private final Matcher numberMatcher;

@@ -31,6 +31,25 @@ record Block(
         return rowCount - values.count();
     }
 
+    /// Returns the last row up to `row` at which decoding can start.
+    int findSliceStart(int row) {
+        boolean isRandomAccess =
+                getNullCount() == 0 && values.isRandomAccess() && (lowWords == null || lowWords.isRandomAccess());
+        return isRandomAccess ? row & -Byte.SIZE : 0;
+    }
+
+    /// Returns the rows from `start`, a result of [#findSliceStart], to `end` or beyond.
+    Block sliceRows(int start, int end) {
+        if (end - start == rowCount || getNullCount() > 0) {
+            return this;
+        }
+        return new Block(
+                end - start,
+                0,
+                values.sliceValues(start, end),
+                lowWords == null ? null : lowWords.sliceValues(start, end));
+    }
+
     /// Sets the flags of the NULL rows. The flags from `targetOffset` on must be clear.
     void decodeNulls(byte[] bytes, ColumnVector target, int targetOffset) {
         if (values.count() == 0) {

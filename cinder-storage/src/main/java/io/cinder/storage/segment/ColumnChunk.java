@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /// One column of a row group, verified but still encoded. Immutable and thread-safe.
 public final class ColumnChunk {
     private static final byte[] NO_BYTES = new byte[0];
+    private static final long[] NO_WORDS = new long[0];
 
     private final byte[] bytes;
-    private final int sizeBytes;
+
     private final int rowCount;
     private final Block[] blocks;
     private final int dictionaryPosition;
@@ -24,17 +25,17 @@ public final class ColumnChunk {
     /// Decoded on first use. Threads that race decode equal copies.
     private volatile @Nullable StringDictionary dictionary;
 
-    private ColumnChunk(byte[] bytes, int sizeBytes, int rowCount, Block[] blocks, int dictionaryPosition) {
+    private ColumnChunk(byte[] bytes, int rowCount, Block[] blocks, int dictionaryPosition) {
         this.bytes = bytes;
-        this.sizeBytes = sizeBytes;
+
         this.rowCount = rowCount;
         this.blocks = blocks;
         this.dictionaryPosition = dictionaryPosition;
     }
 
-    static ColumnChunk parse(ByteReader input, DataType type, int rowCount, int sizeBytes) {
+    static ColumnChunk parse(ByteReader input, DataType type, int rowCount) {
         Block[] blocks = createBlocks(rowCount, blockSize -> Block.read(input, type.getPhysicalType(), blockSize));
-        return new ColumnChunk(input.getBytes(), sizeBytes, rowCount, blocks, input.getPosition());
+        return new ColumnChunk(input.getBytes(), rowCount, blocks, input.getPosition());
     }
 
     static ColumnChunk ofConstant(DataType type, int rowCount, @Nullable Object value) {
@@ -52,7 +53,7 @@ public final class ColumnChunk {
                     : null;
             return new Block(blockSize, 0, PackedIntegers.ofConstant(valueCount, word), lowWords);
         });
-        ColumnChunk chunk = new ColumnChunk(NO_BYTES, 0, rowCount, blocks, 0);
+        ColumnChunk chunk = new ColumnChunk(NO_BYTES, rowCount, blocks, 0);
         if (vector instanceof StringVector strings) {
             chunk.dictionary = strings.getDictionary();
         }
@@ -65,11 +66,6 @@ public final class ColumnChunk {
             blocks[index] = createBlockOfSize.apply(Segment.getBlockSize(index * Segment.BLOCK_ROW_COUNT, rowCount));
         }
         return blocks;
-    }
-
-    /// Returns the encoded size, which excludes a decoded dictionary.
-    public int getSizeBytes() {
-        return sizeBytes;
     }
 
     public int getBlockCount() {
@@ -108,17 +104,38 @@ public final class ColumnChunk {
         return decoded;
     }
 
-    /// Replaces the contents of `target` with the rows of consecutive blocks. Strings share this chunk's dictionary.
-    public void decodeBlocks(int firstBlock, int blockCount, ColumnVector target) {
-        int firstRow = firstBlock * Segment.BLOCK_ROW_COUNT;
+    /// Returns the memory that [#getDictionary] needs, without decoding it.
+    public long getDictionarySizeBytes() {
+        return bytes.length == 0
+                ? getDictionary().getSizeBytes()
+                : DictionaryCodec.readDecodedSize(new ByteReader(bytes, dictionaryPosition));
+    }
+
+    /// Replaces the contents of `target` with the rows from `startRow` to the higher, exclusive `endRow`. Strings share
+    /// this chunk's dictionary.
+    public void decodeRows(int startRow, int endRow, ColumnVector target) {
+        int startOffset = startRow % Segment.BLOCK_ROW_COUNT;
+        int leadingCount = startOffset - blocks[startRow / Segment.BLOCK_ROW_COUNT].findSliceStart(startOffset);
         target.clear();
-        target.ensureCapacity(Math.min(blockCount * Segment.BLOCK_ROW_COUNT, rowCount - firstRow));
+        long[] scratch = NO_WORDS;
+        int decodedCount = 0;
+        for (int row = startRow - leadingCount; row < endRow; ) {
+            Block block = blocks[row / Segment.BLOCK_ROW_COUNT];
+            int offset = row % Segment.BLOCK_ROW_COUNT;
+            Block slice = block.sliceRows(offset, Math.min(block.rowCount(), offset + endRow - row));
+            if (target instanceof StringVector && scratch.length < slice.rowCount()) {
+                scratch = new long[slice.rowCount()];
+            }
+            target.ensureCapacity(decodedCount + slice.rowCount());
+            decodeBlock(slice, target, decodedCount, 0, scratch);
+            decodedCount += slice.rowCount();
+            row += slice.rowCount();
+        }
+        if (decodedCount > endRow - startRow) {
+            target.retainRange(leadingCount, endRow - startRow);
+        }
         if (target instanceof StringVector strings) {
             strings.shareDictionary(getDictionary());
-        }
-        long[] scratch = target instanceof StringVector ? allocateScratch() : new long[0];
-        for (int index = 0; index < blockCount; index++) {
-            decodeBlock(firstBlock + index, target, index * Segment.BLOCK_ROW_COUNT, 0, scratch);
         }
     }
 
@@ -136,7 +153,10 @@ public final class ColumnChunk {
 
     /// Decodes a block to `targetOffset`, where `target` has room and no NULL flags. Codes are raised by `codeOffset`.
     void decodeBlock(int blockIndex, ColumnVector target, int targetOffset, int codeOffset, long[] scratch) {
-        Block block = blocks[blockIndex];
+        decodeBlock(blocks[blockIndex], target, targetOffset, codeOffset, scratch);
+    }
+
+    private void decodeBlock(Block block, ColumnVector target, int targetOffset, int codeOffset, long[] scratch) {
         block.decodeNulls(bytes, target, targetOffset);
         switch (target) {
             case LongVector longs -> block.decodeWords(bytes, block.values(), longs.getValues(), targetOffset);

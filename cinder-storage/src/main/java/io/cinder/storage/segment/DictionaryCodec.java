@@ -45,6 +45,18 @@ final class DictionaryCodec {
         }
     }
 
+    /// Returns the size of the bytes and offsets that [#readEntries] would append.
+    static long readDecodedSize(ByteReader input) {
+        long count = input.readCount();
+        if (count == 0) {
+            return 0;
+        }
+        int prefixLength = input.readCount();
+        input.skipBytes(prefixLength);
+        long suffixBytes = input.readByte() == WORDS ? count * input.readByte() : input.readCount();
+        return count * (prefixLength + Integer.BYTES) + suffixBytes;
+    }
+
     /// Appends the encoded entries to `target`.
     static void readEntries(ByteReader input, StringDictionary target, long[] block) {
         int count = input.readCount();

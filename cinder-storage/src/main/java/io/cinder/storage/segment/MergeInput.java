@@ -101,7 +101,11 @@ final class MergeInput {
         ColumnBatch block = buffer.getSpareBatch();
         block.setRowCount(chunks.getFirst().getRowCount(blockIndex));
         for (int columnIndex = 0; columnIndex < chunks.size(); columnIndex++) {
-            chunks.get(columnIndex).decodeBlocks(blockIndex, 1, block.getVector(columnIndex));
+            chunks.get(columnIndex)
+                    .decodeRows(
+                            blockIndex * Segment.BLOCK_ROW_COUNT,
+                            blockIndex * Segment.BLOCK_ROW_COUNT + block.getRowCount(),
+                            block.getVector(columnIndex));
         }
         long[] versions = ((LongVector) block.getVectors().getLast()).getValues();
         int[] selected = IntStream.range(0, block.getRowCount())

@@ -57,6 +57,16 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
                 count, min, max, flags, bitWidth, input.skipBytes(BitPacking.getSizeBytes(count, bitWidth)));
     }
 
+    /// Returns whether a value can be decoded without those before it.
+    boolean isRandomAccess() {
+        return (flags & DELTA) == 0;
+    }
+
+    /// Returns the values from `start` to `end`. `start` is a multiple of 8, and 0 unless [#isRandomAccess].
+    PackedIntegers sliceValues(int start, int end) {
+        return new PackedIntegers(end - start, min, max, flags, bitWidth, bitsPosition + start / Byte.SIZE * bitWidth);
+    }
+
     void decodeValues(byte[] bytes, long[] target, int targetOffset) {
         int targetEnd = targetOffset + count;
         if (bitWidth == 0) {

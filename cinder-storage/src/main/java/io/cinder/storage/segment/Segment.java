@@ -93,6 +93,12 @@ public final class Segment {
         return VersionTable.read(ByteReader.openSection(bytes, 0, length, "version table"));
     }
 
+    /// Returns the bytes that [#readChunk] reads.
+    public int getChunkSizeBytes(int rowGroupIndex, Column column) {
+        int columnIndex = footer.findColumnIndex(column.id());
+        return columnIndex < 0 ? 0 : getChunkLength(rowGroupIndex, columnIndex);
+    }
+
     /// Reads one column of a row group. A column that was added after the segment was written has its default value.
     public ColumnChunk readChunk(int rowGroupIndex, Column column) {
         int columnIndex = footer.findColumnIndex(column.id());
@@ -142,11 +148,7 @@ public final class Segment {
 
     private ColumnChunk parseChunk(ChunkBytes bytes, int columnIndex, Column column) {
         int rowGroupIndex = bytes.rowGroupIndex();
-        return ColumnChunk.parse(
-                openChunk(bytes, columnIndex),
-                column.type(),
-                getRowCount(rowGroupIndex),
-                getChunkLength(rowGroupIndex, columnIndex));
+        return ColumnChunk.parse(openChunk(bytes, columnIndex), column.type(), getRowCount(rowGroupIndex));
     }
 
     private int getChunkLength(int rowGroupIndex, int columnIndex) {

@@ -70,7 +70,7 @@ final class RandomTable {
         for (int rowGroupIndex = 0; rowGroupIndex < segment.getRowGroupCount(); rowGroupIndex++) {
             for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
                 ColumnChunk chunk = segment.readChunk(rowGroupIndex, columns.get(columnIndex));
-                chunk.decodeBlocks(0, chunk.getBlockCount(), batch.getVector(columnIndex));
+                chunk.decodeRows(0, chunk.getRowCount(), batch.getVector(columnIndex));
             }
             IntStream.range(0, segment.getRowCount(rowGroupIndex)).forEach(row -> rows.add(batch.getRow(row)));
         }

@@ -1,0 +1,217 @@
+package io.cinder.query.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.operator.ExecutionContext;
+import io.cinder.query.operator.Operator;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.expression.Evaluator;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.Vectors;
+import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentVersion;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// Decodes the visible rows that pass a scan's conditions, of one row group after another, into the same vectors. One
+/// thread at a time.
+///
+/// A [RunIndex] narrows the range of rows first, and statistics then exclude blocks. The remaining range conditions
+/// decode only their own columns, so the other columns are not even read unless a row passes.
+final class RowGroupReader {
+    private static final int BATCH_BLOCK_COUNT = Operator.BATCH_ROW_COUNT / Segment.BLOCK_ROW_COUNT;
+    private static final int[] ALL_ROWS = Vectors.createRange(0, Operator.BATCH_ROW_COUNT);
+
+    /// The columns of the scan, and then that of the versions.
+    private final List<Column> columns;
+    private final int transactionColumnIndex;
+    private final List<RangeCondition> rangeConditions = new ArrayList<>();
+    private final List<BlockFilter> blockFilters;
+    private final List<Evaluator> otherConditions;
+    private final MemoryAccount chunkMemory;
+    private final ColumnBatch batch;
+    private final LongVector versions = new LongVector(DataType.BIGINT, 0);
+
+    /// The range conditions that no index of the current row group has decided.
+    private final List<RangeCondition> undecidedConditions = new ArrayList<>();
+    private final BitSet remainingBlocks = new BitSet();
+    private final BitSet decodedColumns = new BitSet();
+    private final int[] selectedRows = new int[Operator.BATCH_ROW_COUNT];
+
+    private @Nullable Segment transactionSegment;
+    private Map<Long, TransactionId> transactionsByVersion = Map.of();
+
+    RowGroupReader(PlanNode.TabletScan scan, ExecutionContext context) {
+        columns = new ArrayList<>(scan.columns());
+        transactionColumnIndex = columns.indexOf(PlanNode.TabletScan.TRANSACTION_COLUMN);
+        Collections.replaceAll(columns, PlanNode.TabletScan.TRANSACTION_COLUMN, Segment.VERSION_COLUMN);
+        columns.add(Segment.VERSION_COLUMN);
+        List<Expression> others = new ArrayList<>();
+        for (Expression condition : scan.conditions()) {
+            RangeCondition.convertCondition(condition, scan.columns())
+                    .ifPresentOrElse(rangeConditions::add, () -> others.add(condition));
+        }
+        blockFilters = BlockFilter.createFilters(new PlanNode.TabletScan(scan.columns(), others));
+        otherConditions = context.compileExpressions(others);
+        chunkMemory = context.memory().openChild();
+        batch = ColumnBatch.create(scan.getTypes(), 0);
+    }
+
+    /// The previous row group must have been read to its end.
+    Operator openRowGroup(RowGroupQueue.RowGroup rowGroup) {
+        int startRow = 0;
+        int endRow = Integer.MAX_VALUE;
+        undecidedConditions.clear();
+        for (RangeCondition condition : rangeConditions) {
+            RunIndex runs = rowGroup.segment()
+                    .findRunIndex(rowGroup.index(), columns.get(condition.columnIndex()), chunkMemory);
+            if (runs == null) {
+                undecidedConditions.add(condition);
+                continue;
+            }
+            startRow = Math.max(startRow, runs.countRowsBelow(condition.lower(), false));
+            endRow = Math.min(endRow, runs.countRowsBelow(condition.upper(), true));
+            if (startRow >= endRow) {
+                return Operator.EMPTY;
+            }
+        }
+        var range = new RowRange(
+                rowGroup,
+                startRow,
+                Math.min(endRow, rowGroup.selection().segment().getRowCount(rowGroup.index())));
+        range.selectBlocks();
+        return range;
+    }
+
+    private final class RowRange implements Operator {
+        private final RowGroupQueue.RowGroup rowGroup;
+        private final int startRow;
+        private final int endRow;
+        private final @Nullable ColumnChunk[] chunks = new ColumnChunk[columns.size()];
+        private long chunkBytes;
+        private int batchStartRow;
+        private int batchEndRow;
+
+        RowRange(RowGroupQueue.RowGroup rowGroup, int startRow, int endRow) {
+            this.rowGroup = rowGroup;
+            this.startRow = startRow;
+            this.endRow = endRow;
+        }
+
+        void selectBlocks() {
+            remainingBlocks.set(startRow / Segment.BLOCK_ROW_COUNT, Math.ceilDiv(endRow, Segment.BLOCK_ROW_COUNT));
+            for (int index = 0; index < undecidedConditions.size() && !remainingBlocks.isEmpty(); index++) {
+                RangeCondition condition = undecidedConditions.get(index);
+                condition.excludeBlocks(readChunk(condition.columnIndex()), remainingBlocks);
+            }
+            for (int index = 0; index < blockFilters.size() && !remainingBlocks.isEmpty(); index++) {
+                BlockFilter filter = blockFilters.get(index);
+                filter.excludeBlocks(readChunk(filter.getColumnIndex()), remainingBlocks);
+            }
+        }
+
+        @Override
+        public @Nullable ColumnBatch readBatch() {
+            int firstBlock = remainingBlocks.nextSetBit(0);
+            if (firstBlock < 0) {
+                return null;
+            }
+            int endBlock = Math.min(remainingBlocks.nextClearBit(firstBlock), firstBlock + BATCH_BLOCK_COUNT);
+            remainingBlocks.clear(firstBlock, endBlock);
+            batchStartRow = Math.max(startRow, firstBlock * Segment.BLOCK_ROW_COUNT);
+            batchEndRow = Math.min(endRow, endBlock * Segment.BLOCK_ROW_COUNT);
+            decodedColumns.clear();
+            return decodeSelectedRows(selectVisibleRows(applyRangeConditions(firstBlock, endBlock)));
+        }
+
+        private int applyRangeConditions(int firstBlock, int endBlock) {
+            int selectedCount = batchEndRow - batchStartRow;
+            System.arraycopy(ALL_ROWS, 0, selectedRows, 0, selectedCount);
+            for (RangeCondition condition : undecidedConditions) {
+                int columnIndex = condition.columnIndex();
+                if (selectedCount > 0 && !condition.coversBlocks(readChunk(columnIndex), firstBlock, endBlock)) {
+                    decodeColumn(columnIndex);
+                    selectedCount = condition.selectRows(
+                            (LongVector) batch.getVector(columnIndex), selectedRows, selectedCount);
+                }
+            }
+            return selectedCount;
+        }
+
+        private int selectVisibleRows(int selectedCount) {
+            if (selectedCount == 0 || rowGroup.selection().coversAllRows()) {
+                return selectedCount;
+            }
+            VersionFilter filter =
+                    rowGroup.segment().getVersionFilter(rowGroup.selection().versions());
+            if (filter.acceptsAllRows()) {
+                return selectedCount;
+            }
+            readChunk(columns.size() - 1).decodeRows(batchStartRow, batchEndRow, versions);
+            return filter.selectRows(versions.getValues(), selectedRows, selectedCount);
+        }
+
+        private ColumnBatch decodeSelectedRows(int selectedCount) {
+            batch.setRowCount(selectedCount);
+            if (selectedCount == 0) {
+                return batch;
+            }
+            for (int columnIndex = 0; columnIndex < batch.getVectors().size(); columnIndex++) {
+                decodeColumn(columnIndex);
+            }
+            if (selectedCount < batchEndRow - batchStartRow) {
+                batch.retainRows(selectedRows, selectedCount);
+            }
+            if (transactionColumnIndex >= 0) {
+                replaceVersionsByTransactions(((LongVector) batch.getVector(transactionColumnIndex)).getValues());
+            }
+            return Evaluator.filterBatch(otherConditions, batch);
+        }
+
+        private void decodeColumn(int columnIndex) {
+            if (!decodedColumns.get(columnIndex)) {
+                decodedColumns.set(columnIndex);
+                readChunk(columnIndex).decodeRows(batchStartRow, batchEndRow, batch.getVector(columnIndex));
+            }
+        }
+
+        private ColumnChunk readChunk(int columnIndex) {
+            ColumnChunk chunk = chunks[columnIndex];
+            if (chunk == null) {
+                chunk = rowGroup.segment().readChunk(rowGroup.index(), columns.get(columnIndex), this::addChunkBytes);
+                chunks[columnIndex] = chunk;
+            }
+            return chunk;
+        }
+
+        private void addChunkBytes(long deltaBytes) {
+            chunkBytes += deltaBytes;
+            chunkMemory.ensureSizeBytes(chunkBytes);
+        }
+
+        private void replaceVersionsByTransactions(long[] values) {
+            Segment segment = rowGroup.selection().segment();
+            if (!segment.equals(transactionSegment)) {
+                transactionsByVersion = segment.readVersions().stream()
+                        .collect(Collectors.toMap(SegmentVersion::version, SegmentVersion::transactionId));
+                transactionSegment = segment;
+            }
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                values[row] =
+                        requireNonNull(transactionsByVersion.get(values[row])).value();
+            }
+        }
+    }
+}
