@@ -9,8 +9,10 @@ import io.cinder.protocol.fileload.FetchPiece;
 import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.replica.AnnounceMerge;
+import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.protocol.replica.FetchPendingSegments;
 import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.protocol.replica.LocatePendingSegments;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.protocol.rpc.Request;
@@ -71,7 +73,7 @@ public final class StorageService {
         subscriber = new PublishSubscriber(context, storage);
         checkpointer = new Checkpointer(storage, epoch, config.checkpointInterval(), subscriber::getAppliedIndex);
         var mergeExchange = new MergeExchange(context, storage, peers, config.repair());
-        compactor = new Compactor(storage, config.compaction(), mergers, mergeExchange::announceMerge);
+        compactor = new Compactor(storage, config.compaction(), mergers, mergeExchange);
         reclaimer = new FileReclaimer(storage, config.files().reclaimDelay());
         scrubber = new Scrubber(storage, config.scrubInterval());
         repairs = new RepairScheduler(storage, peers, epoch, config.repair(), compactor::isOverLimit);
@@ -88,8 +90,10 @@ public final class StorageService {
             return prepares.handlePrepare(request);
         });
         registerHandler(FetchPendingSegments.class, source::fetchPendingSegments);
+        registerHandler(LocatePendingSegments.class, source::locatePendingSegments);
         registerHandler(FetchVersions.class, source::fetchVersions);
         registerHandler(ReadSegmentRange.class, source::readSegmentRange);
+        context.rpc().registerReceiver(ClaimMerge.class, (_, claim) -> compactor.addPeerClaim(claim));
         context.rpc().registerReceiver(AnnounceMerge.class, (_, announcement) -> {
             if (ready) {
                 mergeExchange.fetchMerge(announcement);

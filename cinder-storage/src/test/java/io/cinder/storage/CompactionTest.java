@@ -50,6 +50,42 @@ class CompactionTest {
         cluster.assertReadsAreExact(ALL_NODES);
     }
 
+    @Test
+    void mergesOnceWhileTheFirstReplicaIsStillMerging() {
+        var cluster = new StorageCluster(13, StorageConfig.DEFAULT, 1);
+        IntStream.of(ALL_NODES)
+                .forEach(nodeIndex -> cluster.getNode(nodeIndex).stallWorkers(EnumSet.of(WorkClass.BACKGROUND)));
+        cluster.runLoads(72, 2_000, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofMillis(120));
+        cluster.runLoads(20, 2_000, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofMillis(120));
+
+        IntStream.of(ALL_NODES).forEach(nodeIndex -> cluster.getNode(nodeIndex).resumeWorkers());
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(IntStream.of(ALL_NODES).mapToObj(cluster::getStatistics))
+                .allMatch(statistics -> statistics.maxSegmentCount() < 30)
+                .filteredOn(statistics -> statistics.totals().compactedRowCount() > 0)
+                .hasSize(1);
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void mergesWhatAPeerClaimsButNeverDelivers(int stalledNodeIndex) {
+        var cluster = new StorageCluster(14, StorageConfig.DEFAULT, 1);
+        cluster.getNode(stalledNodeIndex).stallWorkers(EnumSet.of(WorkClass.BACKGROUND));
+        cluster.runLoads(72, 20, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofMillis(60));
+        cluster.runLoads(20, 20, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getStatistics((stalledNodeIndex + 1) % 3).maxSegmentCount())
+                .isLessThan(30);
+        assertThat(cluster.getStatistics((stalledNodeIndex + 2) % 3).maxSegmentCount())
+                .isLessThan(30);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void mergesWhileAnyReplicaIsPaused(int pausedNodeIndex) {

@@ -29,8 +29,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /// Which replicas have merged one revision of a job. Confined to the event loop.
+///
+/// One replica merges a tablet, and the others copy its result. They repeat the merge only if it is overdue.
 ///
 /// None of this is replicated: a new leader asks again, and a replica that has merged the revision answers at
 /// once.
@@ -43,6 +46,9 @@ final class MergePhase {
 
     private static final long MIN_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /// Applies until a completed task shows how long one should take.
+    private static final long FIRST_TASK_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
     record Assignment(NodeRecord node, FileTask.MergeTablets task) {}
 
     private record ReplicaKey(NodeIncarnation node, TabletId tabletId) {}
@@ -54,11 +60,16 @@ final class MergePhase {
     private final long revision;
     private final long startNanos;
     private final Map<TabletId, TabletManifest> manifests = new HashMap<>();
-    private final Set<ReplicaKey> mergingReplicas = new HashSet<>();
+    private final Map<ReplicaKey, Long> startNanosByMergingReplica = new HashMap<>();
     private final Set<ReplicaKey> mergedReplicas = new HashSet<>();
     private final Map<NodeId, Deque<QueuedTablet>> queues = new TreeMap<>();
+
+    /// The tablets that have been assigned to a replica since the queues were filled.
+    private final Set<TabletId> assignedTabletIds = new HashSet<>();
+
     private List<TabletState> tablets = List.of();
     private long lastNanosWithoutQuorum;
+    private long maxTaskNanos;
 
     MergePhase(SchedulerContext context, FileLoadJob job) {
         this.context = context;
@@ -78,29 +89,22 @@ final class MergePhase {
     /// they could serve queries. It waits at most half as long as the quorum took.
     boolean planMerges(List<PartitionState> partitions) {
         queues.clear();
+        assignedTabletIds.clear();
         tablets = partitions.stream()
                 .flatMap(partition -> partition.getTablets().stream())
                 .toList();
         boolean hasQuorum = true;
         boolean awaitsHealthyReplica = false;
         for (TabletState tablet : tablets) {
-            int mergedCount = 0;
-            for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {
-                NodeRecord node = context.nodes().getNode(nodeId);
-                var replica = new ReplicaKey(node.descriptor().incarnation(), tablet.getId());
-                if (mergedReplicas.contains(replica)) {
-                    mergedCount++;
-                    continue;
-                }
-                awaitsHealthyReplica |= context.dispatcher().isHealthy(node);
-                if (!mergingReplicas.contains(replica)) {
-                    queues.computeIfAbsent(nodeId, _ -> new ArrayDeque<>())
-                            .add(new QueuedTablet(
-                                    tablet.getPartition().getKey(),
-                                    new FileTask.Bucket(tablet.getBucketIndex(), tablet.getId())));
-                }
-            }
-            hasQuorum &= mergedCount >= tablet.getPlacement().getMajorityCount();
+            Map<Boolean, List<ReplicaKey>> replicasByMerged =
+                    context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
+                            .map(node -> new ReplicaKey(node, tablet.getId()))
+                            .collect(Collectors.partitioningBy(mergedReplicas::contains));
+            List<ReplicaKey> merged = requireNonNull(replicasByMerged.get(true));
+            List<ReplicaKey> unmerged = requireNonNull(replicasByMerged.get(false));
+            queueTablet(tablet, merged, unmerged);
+            awaitsHealthyReplica |= unmerged.stream().anyMatch(this::isHealthy);
+            hasQuorum &= merged.size() >= tablet.getPlacement().getMajorityCount();
         }
         long nowNanos = context.scheduler().getNanoTime();
         if (!hasQuorum) {
@@ -116,8 +120,13 @@ final class MergePhase {
     Optional<Assignment> takeAssignment() {
         for (Map.Entry<NodeId, Deque<QueuedTablet>> queue : queues.entrySet()) {
             NodeRecord node = context.nodes().getNode(queue.getKey());
-            if (!queue.getValue().isEmpty() && context.dispatcher().hasFreeSlot(node)) {
-                return Optional.of(createAssignment(node, queue.getValue()));
+            if (context.dispatcher().hasFreeSlot(node)) {
+                queue.getValue()
+                        .removeIf(tablet -> tablet.bucket().merged() == null
+                                && assignedTabletIds.contains(tablet.bucket().tabletId()));
+                if (!queue.getValue().isEmpty()) {
+                    return Optional.of(createAssignment(node, queue.getValue()));
+                }
             }
         }
         return Optional.empty();
@@ -126,7 +135,13 @@ final class MergePhase {
     /// @param merged empty if the task failed
     void endAssignment(Assignment assignment, List<TabletManifest> merged) {
         NodeIncarnation node = assignment.node().descriptor().incarnation();
-        assignment.task().buckets().forEach(bucket -> mergingReplicas.remove(new ReplicaKey(node, bucket.tabletId())));
+        for (FileTask.Bucket bucket : assignment.task().buckets()) {
+            long taskStartNanos =
+                    requireNonNull(startNanosByMergingReplica.remove(new ReplicaKey(node, bucket.tabletId())));
+            if (!merged.isEmpty()) {
+                maxTaskNanos = Math.max(maxTaskNanos, context.scheduler().getNanoTime() - taskStartNanos);
+            }
+        }
         for (TabletManifest manifest : merged) {
             TabletManifest first = manifests.computeIfAbsent(manifest.tabletId(), _ -> manifest);
             checkAgreement(
@@ -171,14 +186,53 @@ final class MergePhase {
                         .toList());
     }
 
+    /// Merges precede copies, because other replicas wait for them.
+    private void queueTablet(TabletState tablet, List<ReplicaKey> merged, List<ReplicaKey> unmerged) {
+        FileTask.MergedPart source = merged.stream()
+                .filter(this::isHealthy)
+                .findFirst()
+                .map(replica -> new FileTask.MergedPart(replica.node(), requireNonNull(manifests.get(tablet.getId()))))
+                .orElse(null);
+        if (source == null && unmerged.stream().anyMatch(this::isMergingOnTime)) {
+            return;
+        }
+        var queued = new QueuedTablet(
+                tablet.getPartition().getKey(), new FileTask.Bucket(tablet.getBucketIndex(), tablet.getId(), source));
+        for (ReplicaKey replica : unmerged) {
+            if (!startNanosByMergingReplica.containsKey(replica)) {
+                Deque<QueuedTablet> queue =
+                        queues.computeIfAbsent(replica.node().nodeId(), _ -> new ArrayDeque<>());
+                if (source == null) {
+                    queue.addFirst(queued);
+                } else {
+                    queue.addLast(queued);
+                }
+            }
+        }
+    }
+
+    private boolean isMergingOnTime(ReplicaKey replica) {
+        Long taskStartNanos = startNanosByMergingReplica.get(replica);
+        long timeoutNanos = maxTaskNanos == 0 ? FIRST_TASK_TIMEOUT_NANOS : Math.max(MIN_GRACE_NANOS, 2 * maxTaskNanos);
+        return taskStartNanos != null && context.scheduler().getNanoTime() - taskStartNanos < timeoutNanos;
+    }
+
+    private boolean isHealthy(ReplicaKey replica) {
+        return context.dispatcher()
+                .isHealthy(context.nodes().getNode(replica.node().nodeId()));
+    }
+
     private Assignment createAssignment(NodeRecord node, Deque<QueuedTablet> queue) {
         long partitionKey = queue.element().partitionKey();
         int maxCount = Math.clamp(queue.size() / MIN_TASKS_PER_NODE, 1, MAX_TABLETS_PER_TASK);
         List<FileTask.Bucket> buckets = new ArrayList<>();
         while (buckets.size() < maxCount && !queue.isEmpty() && queue.element().partitionKey() == partitionKey) {
             buckets.add(queue.remove().bucket());
-            mergingReplicas.add(new ReplicaKey(
-                    node.descriptor().incarnation(), buckets.getLast().tabletId()));
+            TabletId tabletId = buckets.getLast().tabletId();
+            assignedTabletIds.add(tabletId);
+            startNanosByMergingReplica.put(
+                    new ReplicaKey(node.descriptor().incarnation(), tabletId),
+                    context.scheduler().getNanoTime());
         }
         List<FileTask.StagedSplit> splits = job.streamResults()
                 .filter(result -> result.partitionKeys().contains(partitionKey))

@@ -22,7 +22,9 @@ final class StringConverter implements FastConverter {
         byte[] buffer = block.buffer();
         int[] codes = vector.getCodes();
         int deferredCount = 0;
-        for (int row = 0; row < block.rowCount(); row++) {
+        int missCount = interner.findCachedFields(block, codes);
+        for (int index = 0; index < missCount; index++) {
+            int row = block.deferredRows()[index];
             int start = block.getStart(row);
             int end = block.getEnd(row);
             int code = StringInterner.INVALID_UTF8;

@@ -23,6 +23,8 @@ public final class StringInterner {
     private static final long TAIL_MULTIPLIER = 0xC2B2_AE3D_27D4_EB4FL;
     /// No short string has this tail, because its top byte would be the length.
     private static final long LONG_STRING_TAIL = -1;
+    private static final long NULL_MARKER_HEAD = '\\' | ('N' << Byte.SIZE);
+
     /// The bits of a short string's first and second word, by length.
     private static final long[] HEAD_MASKS = IntStream.rangeClosed(0, MAX_SHORT_BYTES)
             .mapToLong(Words::maskLowBytes)
@@ -59,15 +61,38 @@ public final class StringInterner {
         }
     }
 
+    /// Writes the codes of a block's short fields that are cached, and returns the number of other rows, which it
+    /// defers.
+    ///
+    /// Hits, misses and NULLs alternate unpredictably, so the loop has no branch. It finds no `\N`, which is never
+    /// cached.
+    int findCachedFields(FieldBlock block, int[] codes) {
+        byte[] buffer = block.buffer();
+        int[] deferredRows = block.deferredRows();
+        int deferredCount = 0;
+        for (int row = 0; row < block.rowCount(); row++) {
+            // A missing field has a negative start, and every field with a negative end has a negative length.
+            int start = Math.max(block.getStart(row), 0);
+            int length = block.getEnd(row) - start;
+            long head = readHead(buffer, start, length);
+            long tail = readTail(buffer, start, length);
+            int entry = slots[computeSlot(head, tail)];
+            long difference = (keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail) | (length & ~MAX_SHORT_BYTES);
+            codes[block.firstRow() + row] = entry - 1;
+            deferredRows[deferredCount] = row;
+            deferredCount += (int) ((difference | -difference) >>> 63);
+        }
+        return deferredCount;
+    }
+
     /// Returns the code of a string in a padded buffer, or [#INVALID_UTF8].
     public int internString(byte[] buffer, int start, int length) {
         if (length > MAX_SHORT_BYTES || !deduplicating) {
             return internLongString(buffer, start, length);
         }
-        long head = Words.readWord(buffer, start) & HEAD_MASKS[length & MAX_SHORT_BYTES];
-        long tail = (Words.readWord(buffer, start + Long.BYTES) & TAIL_MASKS[length & MAX_SHORT_BYTES])
-                | ((long) length << 56);
-        int slot = (int) (((head + tail * TAIL_MULTIPLIER) * HASH_MULTIPLIER) >>> hashShift);
+        long head = readHead(buffer, start, length);
+        long tail = readTail(buffer, start, length);
+        int slot = computeSlot(head, tail);
         int entry = slots[slot];
         if (((keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail)) == 0) {
             return entry - 1;
@@ -78,6 +103,19 @@ public final class StringInterner {
                 head,
                 tail,
                 ascii ? addShortEntry(head, tail, length) : addEntry(buffer, start, length, head | tail));
+    }
+
+    private static long readHead(byte[] buffer, int start, int length) {
+        return Words.readWord(buffer, start) & HEAD_MASKS[length & MAX_SHORT_BYTES];
+    }
+
+    private static long readTail(byte[] buffer, int start, int length) {
+        return (Words.readWord(buffer, start + Long.BYTES) & TAIL_MASKS[length & MAX_SHORT_BYTES])
+                | ((long) length << 56);
+    }
+
+    private int computeSlot(long head, long tail) {
+        return (int) (((head + tail * TAIL_MULTIPLIER) * HASH_MULTIPLIER) >>> hashShift);
     }
 
     /// Writes two whole words, for which the dictionary's padding has room.
@@ -147,7 +185,7 @@ public final class StringInterner {
     }
 
     private int cacheEntry(int slot, long head, long tail, int code) {
-        if (code != INVALID_UTF8 && code < Character.MAX_VALUE) {
+        if (code != INVALID_UTF8 && code < Character.MAX_VALUE && head != NULL_MARKER_HEAD) {
             int entry = code + 1;
             if (2 * entry >= keys.length) {
                 keys = Arrays.copyOf(keys, 4 * entry);

@@ -12,6 +12,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSource;
 import java.io.IOException;
@@ -87,13 +88,13 @@ public final class RowPathWarmUp {
     /// Returns the bytes that parsing and encoding allocated.
     private long processBatch() throws IOException {
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
-        List<SegmentSource> segments = encodeInput();
+        List<Segment> segments = encodeInput();
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
         merger.mergeLoadSegments(SCHEMA, segments, _ -> {});
         return allocatedBytes;
     }
 
-    private List<SegmentSource> encodeInput() {
+    private List<Segment> encodeInput() {
         try (var reader = new ChunkReader(options)) {
             ChunkReader.Step step = reader.readChunk(
                     List.of(ByteBuffer.wrap(input)),
@@ -101,7 +102,7 @@ public final class RowPathWarmUp {
                     encoder.getPlan().createSplitter(),
                     workspace);
             return encoder.encodeChunk(requireNonNull(step.chunk()), workspace).segments().stream()
-                    .map(segment -> SegmentSource.of(segment.bytes()))
+                    .map(segment -> Segment.open(SegmentSource.of(segment.bytes())))
                     .toList();
         }
     }

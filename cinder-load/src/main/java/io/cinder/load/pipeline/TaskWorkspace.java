@@ -9,10 +9,6 @@ import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.SegmentMerger;
-import io.cinder.storage.segment.SegmentSource;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -50,22 +46,7 @@ public final class TaskWorkspace {
 
     /// Merges load segments of one tablet into one.
     public ByteBuffer mergeSegments(TableSchema schema, List<ByteBuffer> segments) {
-        if (segments.size() == 1) {
-            return segments.getFirst();
-        }
-        var output = new ByteArrayOutputStream(
-                segments.stream().mapToInt(ByteBuffer::remaining).sum());
-        try {
-            merger.get()
-                    .mergeLoadSegments(
-                            schema,
-                            segments.stream().map(SegmentSource::of).toList(),
-                            bytes -> output.write(
-                                    bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining()));
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
-        return ByteBuffer.wrap(output.toByteArray());
+        return merger.get().mergeInMemory(schema, segments);
     }
 
     /// For a task that catches an exception, which may have interrupted the parser or the encoder.

@@ -7,6 +7,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.transaction.TabletManifest;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,10 @@ public sealed interface FileTask {
             List<StagedSplit> splits)
             implements FileTask {}
 
-    record Bucket(int index, TabletId tabletId) {}
+    /// @param merged the result of another replica, which is cheaper to copy than the pieces are to merge
+    record Bucket(int index, TabletId tabletId, @Nullable MergedPart merged) {}
+
+    record MergedPart(NodeIncarnation holder, TabletManifest manifest) {}
 
     /// @param holders each has all pieces of the attempt
     record StagedSplit(long attemptId, List<NodeIncarnation> holders) {}

@@ -78,7 +78,8 @@ record ClusterSettings(
                 /* maxSegmentCount= */ 4 * activeSegmentCount,
                 /* idleDelay= */ Duration.ofSeconds(1),
                 /* maxFanIn= */ random.nextInt(4, 16),
-                /* maxMergeBytes= */ 1 << 20);
+                /* maxMergeBytes= */ 1 << 20,
+                /* memoryBytes= */ activeSegmentCount % 4 == 0 ? 8 << 10 : 1 << 30);
         return new StorageConfig(
                 files,
                 compaction,

@@ -9,13 +9,15 @@ import java.time.Duration;
 /// @param maxSegmentCount a replica refuses prepares, and postpones background repair, from this count
 /// @param maxFanIn the most segments in one merge
 /// @param maxMergeBytes the most input bytes of one merge; a segment of a quarter of this has its final size
+/// @param memoryBytes for the inputs of all running merges; it lowers the fan-in of segments with long strings
 public record CompactionConfig(
         int activeSegmentCount,
         int idleSegmentCount,
         int maxSegmentCount,
         Duration idleDelay,
         int maxFanIn,
-        long maxMergeBytes) {
+        long maxMergeBytes,
+        long memoryBytes) {
     public static final CompactionConfig DEFAULT = new CompactionConfig(
             // The first 1,900 loads of a tablet are then rewritten once, and the count stays below 90, where
             // loaders start pacing.
@@ -29,5 +31,7 @@ public record CompactionConfig(
             // A merge holds one row group per input; the cost per row is about the same from 32 to 128 inputs.
             128,
             // One merge then takes seconds, and the disk reserve holds four.
-            1L << 30);
+            1L << 30,
+            // With their copies of those inputs, merges then take at most a quarter of the heap.
+            Runtime.getRuntime().maxMemory() / 12);
 }

@@ -1,6 +1,7 @@
 package io.cinder.storage.compaction;
 
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,23 +15,9 @@ import java.util.Set;
 /// `n` equal inputs and near 1 if one input dominates, so size tiers form without fixed boundaries.
 final class CompactionPolicy {
     private final CompactionConfig config;
-    private final int maxFanIn;
 
     CompactionPolicy(CompactionConfig config) {
-        this(config, config.maxFanIn());
-    }
-
-    private CompactionPolicy(CompactionConfig config, int maxFanIn) {
         this.config = config;
-        this.maxFanIn = maxFanIn;
-    }
-
-    boolean canReduceFanIn() {
-        return maxFanIn > 2;
-    }
-
-    CompactionPolicy halveFanIn() {
-        return new CompactionPolicy(config, Math.ceilDiv(maxFanIn, 2));
     }
 
     long getFinalSegmentBytes() {
@@ -49,6 +36,7 @@ final class CompactionPolicy {
     /// Returns the inputs of the next merge, or nothing if none is due.
     ///
     /// @param unavailable the rowsets that cannot be inputs, as those of running merges
+    /// @param segmentCountLimit for the other rowsets, a quarter less, so that a second merge is not a narrow one
     List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, int segmentCountLimit) {
         if (countMergeableSegments(rowsets) <= segmentCountLimit) {
             return List.of();
@@ -56,16 +44,16 @@ final class CompactionPolicy {
         List<Rowset> candidates = new ArrayList<>(rowsets);
         candidates.removeIf(rowset -> !isMergeable(rowset) || unavailable.contains(rowset));
         int minFanIn = Math.max(2, segmentCountLimit / 4);
-        if (countMergeableSegments(candidates) < minFanIn) {
+        if (countMergeableSegments(candidates) < Math.max(minFanIn, segmentCountLimit - minFanIn)) {
             return List.of();
         }
         candidates.sort(Comparator.comparingLong(CompactionPolicy::getMeanSegmentBytes));
         return List.copyOf(candidates.subList(0, chooseInputCount(candidates, minFanIn)));
     }
 
-    /// Splits the segments of one compaction into merges within the limits on fan-in and size.
-    List<List<SegmentSelection>> partitionInputs(List<SegmentSelection> segments) {
-        int fanIn = Math.ceilDiv(segments.size(), Math.ceilDiv(segments.size(), maxFanIn));
+    /// Splits the segments of one compaction into merges within the limits on fan-in, size and memory.
+    List<List<SegmentSelection>> partitionInputs(List<SegmentSelection> segments, long maxMemoryBytes) {
+        int fanIn = Math.ceilDiv(segments.size(), Math.ceilDiv(segments.size(), config.maxFanIn()));
         List<List<SegmentSelection>> merges = new ArrayList<>();
         long mergeBytes = 0;
         for (SegmentSelection segment : segments) {
@@ -76,7 +64,10 @@ final class CompactionPolicy {
             merges.getLast().add(segment);
             mergeBytes += segment.segment().getSizeBytes();
         }
-        return merges;
+        return merges.stream()
+                .flatMap(inputs ->
+                        MergePlanner.partitionInputs(inputs, SegmentSelection::segment, maxMemoryBytes).stream())
+                .toList();
     }
 
     /// Returns the first local maximum of the effective fan-in that reaches `minFanIn`, or else the global maximum.
@@ -91,7 +82,7 @@ final class CompactionPolicy {
             Rowset rowset = candidates.get(index);
             totalBytes += rowset.getSizeBytes();
             segmentCount += rowset.getSegmentCount();
-            if (bestCount > 0 && (segmentCount > maxFanIn || totalBytes > config.maxMergeBytes())) {
+            if (bestCount > 0 && (segmentCount > config.maxFanIn() || totalBytes > config.maxMergeBytes())) {
                 break;
             }
             weightedLogSizeSum += rowset.getSizeBytes() * StrictMath.log((double) getMeanSegmentBytes(rowset));

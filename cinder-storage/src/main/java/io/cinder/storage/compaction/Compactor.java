@@ -1,16 +1,15 @@
 package io.cinder.storage.compaction;
 
 import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
-import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.io.IOException;
@@ -23,51 +22,60 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 
 /// Runs the merges that [CompactionPolicy] selects, several at once on a hot replica. It belongs to the event loop.
 ///
-/// A tablet's preferred replica merges first. The others wait a little longer, and normally get its result meanwhile.
+/// The replicas of a tablet become due one after the other. The first to start a merge claims its versions, and the
+/// others fetch the result.
 public final class Compactor {
-    /// The active segment count of the other replicas: 88 by default, just below the count at which loaders pace.
-    private static final double FALLBACK_SEGMENT_COUNT_RATIO = 1.375;
+    /// Each merge rank adds this share to the active segment count. By default that gives 64, 76 and 88, which is just
+    /// below the count at which loaders pace.
+    private static final double RANK_SEGMENT_COUNT_RATIO = 0.1875;
 
-    /// Preferred replicas add up to an eighth to the active segment count, in this many steps. Otherwise all tablets of
-    /// a table would merge at the same moment, and delay the pushes of that moment.
+    private static final int MAX_RANK = 2;
+
+    /// The first replica adds up to this share, which varies by tablet. Otherwise all tablets of a table would merge at
+    /// the
+    /// same moment, and delay the pushes of that moment.
+    private static final double STAGGER_RATIO = 0.125;
+
     private static final int STAGGER_STEP_COUNT = 8;
 
     /// A merge of this size takes about 100 ms. Larger ones leave a worker free for the small merges of hot replicas.
     private static final long LARGE_MERGE_BYTES = 16 << 20;
+    /// With less, fewer merges run at once, because narrow ones would rewrite long strings many times.
+    private static final long MIN_MERGE_MEMORY_BYTES = 20 << 20;
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final LocalStorage storage;
     private final CompactionConfig config;
     private final CompactionPolicy policy;
     private final MergerPool mergers;
-    private final BiConsumer<Replica, Rowset> onPreferredMerge;
+    private final MergeListener listener;
+    private final PeerClaims peerClaims;
     private final int maxRunningCount;
     /// The replicas above the idle segment count. Others cost nothing here.
     private final Map<Replica, Candidate> candidates = new LinkedHashMap<>();
     private final LinkedHashSet<Candidate> queue = new LinkedHashSet<>();
-    private final Set<Rowset> mergingRowsets = new HashSet<>();
+
     private boolean enabled;
     private boolean dispatchScheduled;
     private int runningCount;
     private int runningLargeCount;
     private long compactedRowCount;
 
-    /// @param onPreferredMerge receives each installed result of a preferred replica
-    public Compactor(
-            LocalStorage storage,
-            CompactionConfig config,
-            MergerPool mergers,
-            BiConsumer<Replica, Rowset> onPreferredMerge) {
-        this.onPreferredMerge = onPreferredMerge;
+    public Compactor(LocalStorage storage, CompactionConfig config, MergerPool mergers, MergeListener listener) {
+        this.listener = listener;
+        this.peerClaims = new PeerClaims(storage.getScheduler(), this::handleReplicaChange);
         this.storage = storage;
         this.config = config;
         this.policy = new CompactionPolicy(config);
         this.mergers = mergers;
-        this.maxRunningCount = storage.environment().workers().getParallelism(WorkClass.BACKGROUND);
+        this.maxRunningCount = Math.clamp(
+                config.memoryBytes() / MIN_MERGE_MEMORY_BYTES,
+                1,
+                storage.environment().workers().getParallelism(WorkClass.BACKGROUND));
         storage.replicas().addListener(this::handleReplicaChange);
     }
 
@@ -102,6 +110,14 @@ public final class Compactor {
         return getCompactionDebt(replica) >= config.maxSegmentCount();
     }
 
+    /// Leaves the claimed versions to the peer for as long as its merge should take.
+    public void addPeerClaim(ClaimMerge claim) {
+        Replica replica = storage.replicas().findReplica(claim.tabletId());
+        if (replica != null) {
+            peerClaims.addClaim(replica, claim);
+        }
+    }
+
     /// Starts the merges that have become due with time: those of idle replicas, and retries.
     public void startDueMerges() {
         candidates
@@ -117,7 +133,7 @@ public final class Compactor {
             return;
         }
         long nowNanos = storage.getScheduler().getNanoTime();
-        Candidate candidate = candidates.computeIfAbsent(replica, _ -> new Candidate(replica, policy, nowNanos));
+        Candidate candidate = candidates.computeIfAbsent(replica, _ -> new Candidate(replica, nowNanos));
         if (candidate.publishedVersion != replica.getPublishedVersion()) {
             candidate.publishedVersion = replica.getPublishedVersion();
             candidate.lastLoadNanos = nowNanos;
@@ -141,12 +157,8 @@ public final class Compactor {
             if (!inputs.isEmpty()
                     && inputBytes < storage.diskMonitor().getUsableBytes()
                     && (!large || runningLargeCount < Math.max(1, maxRunningCount - 1))) {
-                startMerge(new Merge(
-                        candidate,
-                        candidate.policy,
-                        inputs,
-                        large,
-                        storage.directory().createWriter()));
+                startMerge(
+                        new Merge(candidate, inputs, large, storage.directory().createWriter()));
                 queue.add(candidate);
             }
         }
@@ -154,31 +166,37 @@ public final class Compactor {
 
     private List<Rowset> selectInputs(Candidate candidate) {
         long nowNanos = storage.getScheduler().getNanoTime();
-        boolean hasWideRows = !candidate.policy.equals(policy);
-        if (nowNanos - candidate.retryNanos < 0 || (hasWideRows && candidate.runningCount > 0)) {
+        if (nowNanos - candidate.retryNanos < 0) {
             return List.of();
         }
-        boolean preferred = candidate.replica.isPreferredForMerges();
-        long idleDelayNanos = config.idleDelay().toNanos() * (preferred ? 1 : 2);
+        Replica replica = candidate.replica;
+        long idleDelayNanos = config.idleDelay().toNanos() * (2 + getRank(replica)) / 2;
+        Set<Rowset> unavailable = new HashSet<>(candidate.mergingRowsets);
+        unavailable.addAll(peerClaims.findClaimedRowsets(replica));
+        boolean idle = unavailable.isEmpty() && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
+        return policy.selectInputs(
+                replica.getRowsets(), unavailable, idle ? config.idleSegmentCount() : getActiveSegmentCount(replica));
+    }
 
-        boolean idle = candidate.runningCount == 0 && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
-        return candidate.policy.selectInputs(
-                candidate.replica.getRowsets(),
-                mergingRowsets,
-                idle ? config.idleSegmentCount() : getActiveSegmentCount(candidate.replica));
+    private static int getRank(Replica replica) {
+        return Math.min(replica.getMergeRank(), MAX_RANK);
     }
 
     private int getActiveSegmentCount(Replica replica) {
-        double ratio = replica.isPreferredForMerges()
-                ? 1 + 0.125 * Math.floorMod(replica.getTabletId().value(), STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT
-                : FALLBACK_SEGMENT_COUNT_RATIO;
-        return (int) (config.activeSegmentCount() * ratio);
+        double ratio = getRank(replica) == 0
+                ? STAGGER_RATIO * Math.floorMod(replica.getTabletId().value(), STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT
+                : RANK_SEGMENT_COUNT_RATIO * getRank(replica);
+        return (int) (config.activeSegmentCount() * (1 + ratio));
     }
 
     private void startMerge(Merge merge) {
         Replica replica = merge.candidate().replica;
         TableSchema schema = storage.replicas().getSchema(replica);
-        mergingRowsets.addAll(merge.inputs());
+        listener.onMergeStarted(
+                replica,
+                merge.getVersions(),
+                merge.inputs().stream().mapToLong(Rowset::getSizeBytes).sum());
+        merge.candidate().mergingRowsets.addAll(merge.inputs());
         addRunningMerge(merge, 1);
         Futures.addCallback(
                 storage.readRowsets(WorkClass.BACKGROUND, merge.inputs(), () -> mergeRowsets(schema, merge)),
@@ -186,9 +204,7 @@ public final class Compactor {
                 result -> {
                     compactedRowCount += result.rowCount();
                     storage.replicas().installRowset(replica, result.rowset());
-                    if (replica.isPreferredForMerges()) {
-                        onPreferredMerge.accept(replica, result.rowset());
-                    }
+                    listener.onMergeInstalled(replica, result.rowset());
                     finishMerge(merge);
                 },
                 failure -> {
@@ -199,10 +215,7 @@ public final class Compactor {
 
     private void handleFailure(Merge merge, CinderException failure) {
         Candidate candidate = merge.candidate();
-        if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED && merge.policy().canReduceFanIn()) {
-            candidate.policy = merge.policy().halveFanIn();
-            return;
-        }
+
         candidate.retryNanos = storage.getScheduler().getNanoTime() + RETRY_DELAY.toNanos();
         if (enabled) {
             storage.handleReadFailure("compact", candidate.replica, merge.inputs(), failure);
@@ -210,24 +223,20 @@ public final class Compactor {
     }
 
     private MergeResult mergeRowsets(TableSchema schema, Merge merge) throws IOException {
-        VersionSet versions = VersionSet.EMPTY;
         List<SegmentSelection> segments = new ArrayList<>();
-        for (Rowset input : merge.inputs()) {
-            versions = versions.union(input.getVersions());
-            segments.addAll(input.openSegments());
-        }
+        merge.inputs().forEach(input -> segments.addAll(input.openSegments()));
         List<StoredSegment> outputs = new ArrayList<>();
         long rowCount = 0;
-        for (List<SegmentSelection> inputs : merge.policy().partitionInputs(segments)) {
-            rowCount += mergers.mergeSegments(schema, inputs, merge.writer(), SegmentMerger.MAX_BUFFER_BYTES);
+        for (List<SegmentSelection> inputs : policy.partitionInputs(segments, config.memoryBytes() / maxRunningCount)) {
+            rowCount += mergers.mergeSegments(schema, inputs, merge.writer());
             outputs.add(merge.writer().finishSegment());
         }
-        return new MergeResult(new Rowset(versions, null, outputs), rowCount);
+        return new MergeResult(new Rowset(merge.getVersions(), null, outputs), rowCount);
     }
 
     private void finishMerge(Merge merge) {
         merge.writer().close();
-        merge.inputs().forEach(mergingRowsets::remove);
+        merge.inputs().forEach(merge.candidate().mergingRowsets::remove);
         addRunningMerge(merge, -1);
         queue.add(merge.candidate());
         dispatchMerges();
@@ -241,26 +250,23 @@ public final class Compactor {
 
     private static final class Candidate {
         final Replica replica;
-        /// Its fan-in is lower than the default if the rows are too wide for `SegmentMerger.MAX_BUFFER_BYTES`.
-        CompactionPolicy policy;
+        final Set<Rowset> mergingRowsets = new HashSet<>();
         long publishedVersion;
         long lastLoadNanos;
         long retryNanos;
         int runningCount;
 
-        Candidate(Replica replica, CompactionPolicy policy, long nowNanos) {
+        Candidate(Replica replica, long nowNanos) {
             this.replica = replica;
-            this.policy = policy;
             this.retryNanos = nowNanos;
         }
     }
 
-    private record Merge(
-            Candidate candidate,
-            CompactionPolicy policy,
-            List<Rowset> inputs,
-            boolean large,
-            SegmentFileWriter writer) {}
+    private record Merge(Candidate candidate, List<Rowset> inputs, boolean large, SegmentFileWriter writer) {
+        VersionSet getVersions() {
+            return inputs.stream().map(Rowset::getVersions).reduce(VersionSet.EMPTY, VersionSet::union);
+        }
+    }
 
     private record MergeResult(Rowset rowset, long rowCount) {}
 }

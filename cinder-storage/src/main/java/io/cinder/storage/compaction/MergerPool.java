@@ -1,10 +1,10 @@
 package io.cinder.storage.compaction;
 
 import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentOutput;
 import io.cinder.storage.segment.SegmentSelection;
-import io.cinder.storage.segment.SegmentSource;
 import io.cinder.storage.segment.SegmentVersion;
 import java.io.IOException;
 import java.util.List;
@@ -19,24 +19,18 @@ public final class MergerPool {
     /// Writes the selected rows as one segment, and returns their count. It blocks.
     public long mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output)
             throws IOException {
-        return mergeSegments(schema, inputs, output, Long.MAX_VALUE);
-    }
 
-    /// Fails with `LIMIT_EXCEEDED` if the merge needs fewer inputs to stay within `maxBufferBytes`.
-    long mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output, long maxBufferBytes)
-            throws IOException {
         SegmentMerger merger = Objects.requireNonNullElseGet(idleMergers.poll(), SegmentMerger::new);
-        List<SegmentVersion> versions = merger.mergeSegments(schema, inputs, output, maxBufferBytes);
+        List<SegmentVersion> versions = merger.mergeSegments(schema, inputs, output);
         // A merger that failed is not reused, because its state is unknown.
         idleMergers.add(merger);
         return versions.stream().mapToLong(SegmentVersion::rowCount).sum();
     }
 
     /// See [SegmentMerger#mergeLoadSegments].
-    public long mergeLoadSegments(TableSchema schema, List<? extends SegmentSource> sources, SegmentOutput output)
-            throws IOException {
+    public long mergeLoadSegments(TableSchema schema, List<Segment> segments, SegmentOutput output) throws IOException {
         SegmentMerger merger = Objects.requireNonNullElseGet(idleMergers.poll(), SegmentMerger::new);
-        long rowCount = merger.mergeLoadSegments(schema, sources, output);
+        long rowCount = merger.mergeLoadSegments(schema, segments, output);
         idleMergers.add(merger);
         return rowCount;
     }

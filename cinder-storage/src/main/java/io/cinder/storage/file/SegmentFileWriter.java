@@ -54,11 +54,18 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
             file.sync();
             return new StoredSegment(file, 0, file.getSizeBytes());
         }
-        StoredSegment segment = sharedFileAppender.allocateSegment(buffer.position());
-        pinnedFiles.add(segment.file());
-        segment.file().writeRange(segment.fileOffset(), buffer.flip());
+        StoredSegment segment = appendToSharedFile(buffer.flip());
         buffer.clear();
         return segment;
+    }
+
+    /// Appends `bytes` to the current segment and ends it. A whole small segment is not copied first.
+    public StoredSegment finishSegment(ByteBuffer bytes) throws IOException {
+        if (dedicatedFile == null && buffer.position() == 0 && bytes.remaining() <= maxSharedSegmentBytes) {
+            return appendToSharedFile(bytes);
+        }
+        write(bytes);
+        return finishSegment();
     }
 
     /// Abandons the current segment. The next write starts another.
@@ -69,16 +76,24 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
 
     /// Writes the bytes of `source` as one segment.
     public StoredSegment copySegment(StoredSegment source) throws IOException {
-        for (long offset = 0; offset < source.sizeBytes(); offset += COPY_BUFFER_BYTES) {
-            write(source.readRange(offset, (int) Math.min(COPY_BUFFER_BYTES, source.sizeBytes() - offset)));
+        long offset = 0;
+        for (; source.sizeBytes() - offset > COPY_BUFFER_BYTES; offset += COPY_BUFFER_BYTES) {
+            write(source.readRange(offset, COPY_BUFFER_BYTES));
         }
-        return finishSegment();
+        return finishSegment(source.readRange(offset, (int) (source.sizeBytes() - offset)));
     }
 
     @Override
     public void close() {
         pinnedFiles.forEach(DataFile::unpin);
         pinnedFiles.clear();
+    }
+
+    private StoredSegment appendToSharedFile(ByteBuffer bytes) throws IOException {
+        StoredSegment segment = sharedFileAppender.allocateSegment(bytes.remaining());
+        pinnedFiles.add(segment.file());
+        segment.file().writeRange(segment.fileOffset(), bytes);
+        return segment;
     }
 
     private DataFile flushToDedicatedFile() throws IOException {

@@ -57,7 +57,7 @@ final class HedgedImport {
                 storage.getScheduler(),
                 importedBytes -> {
                     if (--runningCount == 0 || importedBytes > 0) {
-                        importers.forEach(RowsetImporter::cancel);
+                        importers.forEach(importer -> importer.getCopier().cancel());
                         result.complete(importedBytes);
                     }
                 },
@@ -72,7 +72,8 @@ final class HedgedImport {
         unusedNodeIds.remove(response.source().nodeId());
         var importer = new RowsetImporter(
                 storage, peers, replica, response, request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND);
-        importer.setStallListener(request.urgent() ? URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY, this::startAttempt);
+        importer.getCopier()
+                .setStallListener(request.urgent() ? URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY, this::startAttempt);
         importers.add(importer);
         return importer.importRowsets();
     }

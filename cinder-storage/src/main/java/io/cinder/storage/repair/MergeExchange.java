@@ -6,7 +6,10 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.replica.AnnounceMerge;
+import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.protocol.rpc.Message;
+import io.cinder.storage.compaction.MergeListener;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
@@ -18,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Announces this node's merges, and replaces local segments with the merges of peers. It belongs to the event loop.
-public final class MergeExchange {
+public final class MergeExchange implements MergeListener {
     private static final Logger LOG = LoggerFactory.getLogger(MergeExchange.class);
     /// A later result is of no use, because the replica has merged by itself.
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
@@ -42,24 +45,37 @@ public final class MergeExchange {
         this.maxConcurrentCount = config.maxConcurrentCount();
     }
 
-    public void announceMerge(Replica replica, Rowset merged) {
-        var announcement = new AnnounceMerge(
-                context.incarnation().nodeId(),
-                replica.getTabletId(),
-                merged.getVersions().toArray(),
-                merged.getSegmentCount(),
-                merged.getSizeBytes());
-        for (NodeId peer : replica.getPeerNodeIds()) {
-            context.metadata()
-                    .findCachedNode(peer)
-                    .ifPresent(node -> context.rpc().send(node.address(), announcement));
-        }
+    @Override
+    public void onMergeStarted(Replica replica, VersionSet versions, long inputBytes) {
+        sendToPeers(
+                replica,
+                new ClaimMerge(context.incarnation().nodeId(), replica.getTabletId(), versions.toArray(), inputBytes));
+    }
+
+    @Override
+    public void onMergeInstalled(Replica replica, Rowset merged) {
+        sendToPeers(
+                replica,
+                new AnnounceMerge(
+                        context.incarnation().nodeId(),
+                        replica.getTabletId(),
+                        merged.getVersions().toArray(),
+                        merged.getSegmentCount(),
+                        merged.getSizeBytes()));
     }
 
     /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
     public void fetchMerge(AnnounceMerge announcement) {
         announcements.add(announcement);
         dispatchFetches();
+    }
+
+    private void sendToPeers(Replica replica, Message message) {
+        for (NodeId peer : replica.getPeerNodeIds()) {
+            context.metadata()
+                    .findCachedNode(peer)
+                    .ifPresent(node -> context.rpc().send(node.address(), message));
+        }
     }
 
     private void dispatchFetches() {

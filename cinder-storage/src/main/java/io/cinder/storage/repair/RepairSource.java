@@ -2,10 +2,14 @@ package io.cinder.storage.repair;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.replica.FetchPendingSegments;
 import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.protocol.replica.LocatePendingSegments;
+import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.storage.compaction.MergerPool;
@@ -21,6 +25,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Answers the requests of peers for segments. It keeps no state between requests, and runs on the event loop.
 public final class RepairSource {
@@ -61,9 +67,7 @@ public final class RepairSource {
     }
 
     public CompletableFuture<ReadSegmentRange.Response> readSegmentRange(ReadSegmentRange request) {
-        Optional<StoredSegment> found = Optional.ofNullable(storage.replicas().findReplica(request.tabletId())).stream()
-                .flatMap(replica -> replica.getRowsets().stream())
-                .flatMap(rowset -> rowset.getSegments().stream())
+        Optional<StoredSegment> found = streamSegments(request.tabletId(), request.pendingTransactionId())
                 .filter(segment -> segment.getLocation().equals(request.location()))
                 .findFirst();
         if (found.isEmpty() || !request.source().equals(incarnation)) {
@@ -80,6 +84,17 @@ public final class RepairSource {
                 () -> new ReadSegmentRange.Response(segment.readRange(request.segmentOffset(), length)));
     }
 
+    public CompletableFuture<LocatePendingSegments.Response> locatePendingSegments(LocatePendingSegments request) {
+        return CompletableFuture.completedFuture(new LocatePendingSegments.Response(
+                incarnation,
+                storage.pending().getSegments(request.part()).stream()
+                        .map(segment -> new LocatePendingSegments.LocatedSegment(
+                                segment.segmentIndex(),
+                                segment.rowCount(),
+                                segment.stored().getLocation()))
+                        .toList()));
+    }
+
     public CompletableFuture<FetchPendingSegments.Response> fetchPendingSegments(FetchPendingSegments request) {
         List<LoggedSegment> segments = new ArrayList<>();
         long totalBytes = 0;
@@ -94,6 +109,16 @@ public final class RepairSource {
                 segments.stream().map(LoggedSegment::stored).toList(),
                 () -> new FetchPendingSegments.Response(
                         segments.stream().map(this::readPendingSegment).toList()));
+    }
+
+    private Stream<StoredSegment> streamSegments(TabletId tabletId, @Nullable TransactionId pendingTransactionId) {
+        if (pendingTransactionId != null) {
+            return storage.pending().getSegments(new PartId(pendingTransactionId, tabletId)).stream()
+                    .map(LoggedSegment::stored);
+        }
+        return Optional.ofNullable(storage.replicas().findReplica(tabletId)).stream()
+                .flatMap(replica -> replica.getRowsets().stream())
+                .flatMap(rowset -> rowset.getSegments().stream());
     }
 
     /// Verifies the bytes, because the peer will acknowledge them as a durable copy.

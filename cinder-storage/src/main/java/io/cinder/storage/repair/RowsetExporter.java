@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.BufferOverflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /// Builds one response to [FetchVersions] within the message size. It blocks, and is used once.
@@ -79,18 +80,25 @@ final class RowsetExporter {
         }
         List<SegmentSelection> inputs = rowset.openSegments().stream()
                 .map(selection -> new SegmentSelection(selection.segment(), versions))
+                .filter(selection ->
+                        !SegmentSelection.readVersions(List.of(selection)).isEmpty())
                 .toList();
         ByteBuffer output = ByteBuffer.allocate((int) remainingBytes);
+        List<RemoteSegment> segments = new ArrayList<>();
         try {
-            mergers.mergeSegments(schema, inputs, output::put);
+            // One input at a time bounds the memory.
+            for (SegmentSelection input : inputs) {
+                int start = output.position();
+                mergers.mergeSegments(schema, List.of(input), output::put);
+                segments.add(new InlineSegment(
+                        ByteBuffer.wrap(Arrays.copyOfRange(output.array(), start, output.position()))));
+            }
         } catch (BufferOverflowException _) {
             // The requested rows are wider than the rowset's mean.
             return false;
         }
-        ByteBuffer bytes =
-                ByteBuffer.allocate(output.position()).put(output.flip()).flip();
-        exported.add(new RemoteRowset(versions.toArray(), null, List.of(new InlineSegment(bytes))));
-        remainingBytes -= bytes.remaining();
+        exported.add(new RemoteRowset(versions.toArray(), null, segments));
+        remainingBytes -= output.position();
         return true;
     }
 

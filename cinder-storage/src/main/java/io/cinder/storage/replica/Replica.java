@@ -37,7 +37,7 @@ public final class Replica {
     private long publishedVersion;
     private int segmentCount;
     private long sizeBytes;
-    private boolean preferredForMerges;
+    private int mergeRank;
     private boolean removed;
 
     Replica(TabletId tabletId, TableId tableId) {
@@ -89,9 +89,10 @@ public final class Replica {
         return peerNodeIds;
     }
 
-    /// Returns whether this is the one replica of its tablet that merges first, so that its peers fetch the result.
-    public boolean isPreferredForMerges() {
-        return preferredForMerges;
+    /// Returns this replica's index in the order in which those of its tablet start a merge. The others fetch the
+    /// result.
+    public int getMergeRank() {
+        return mergeRank;
     }
 
     /// Returns the highest version that this node knows to be committed.
@@ -142,7 +143,7 @@ public final class Replica {
         // Placement is periodic in the tablet ID, so only a hash spreads the merges over all nodes.
         int preferredIndex =
                 Hashing.consistentHash(Hashing.murmur3_32_fixed().hashLong(tabletId.value()), holderNodeIds.size());
-        preferredForMerges = holderNodeIds.get(preferredIndex).equals(localNodeId);
+        mergeRank = Math.floorMod(holderNodeIds.indexOf(localNodeId) - preferredIndex, holderNodeIds.size());
     }
 
     void advancePublishedVersion(long version) {

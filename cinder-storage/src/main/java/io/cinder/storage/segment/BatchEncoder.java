@@ -10,11 +10,14 @@ import java.util.List;
 /// Turns a batch of rows into one load segment per tablet. Holds scratch memory; one thread at a time may use it.
 public final class BatchEncoder {
     private final RowSorter sorter = new RowSorter();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final ByteWriter output = new ByteWriter();
     private final SegmentWriter writer = new SegmentWriter(output);
 
     /// By row, `partitionIndex * bucketCount + bucketIndex`.
     private long[] groups = new long[0];
+
+    private int[] rowOrder = new int[0];
 
     /// Partitions, buckets, sorts and encodes `batch`, which has the columns of `schema`.
     public List<EncodedSegment> encodeBatch(TableSchema schema, ColumnBatch batch) {
@@ -28,18 +31,26 @@ public final class BatchEncoder {
         PartitionIndexer partitions = new PartitionIndexer();
         partitions.addPartitionOffsets(schema, batch, groups);
 
+        rowOrder = ScratchArrays.ensureLength(rowOrder, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            rowOrder[row] = row;
+        }
         // The tablet leads the key, so one sort both groups and orders the rows.
-        SortedBatch sorted = sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)));
+        SortedBatch sorted =
+                sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)), rowOrder, rowCount);
         List<List<RowGroup>> tablets = splitByTablet(sorted);
-        writer.encodeRowGroups(sorted, tablets.stream().flatMap(List::stream).toList());
+        writer.encodeRowGroups(
+                sorted,
+                tablets.stream().flatMap(List::stream).toList(),
+                columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
         return tablets.stream()
-                .map(rowGroups -> assembleSegment(schema, partitions, sorted, rowGroups))
+                .map(rowGroups -> assembleSegment(schema, partitions, rowGroups))
                 .toList();
     }
 
     private List<List<RowGroup>> splitByTablet(SortedBatch sorted) {
         int rowCount = sorted.batch().getRowCount();
-        int[] rowOrder = sorted.rowOrder();
+
         List<List<RowGroup>> tablets = new ArrayList<>();
         int start = 0;
         while (start < rowCount) {
@@ -48,19 +59,18 @@ public final class BatchEncoder {
             while (end < rowCount && groups[rowOrder[end]] == group) {
                 end++;
             }
-            tablets.add(RowGroup.splitRows(sorted.batch(), start, end));
+            tablets.add(RowGroup.splitRows(sorted, start, end));
             start = end;
         }
         return tablets;
     }
 
-    private EncodedSegment assembleSegment(
-            TableSchema schema, PartitionIndexer partitions, SortedBatch sorted, List<RowGroup> rowGroups) {
+    private EncodedSegment assembleSegment(TableSchema schema, PartitionIndexer partitions, List<RowGroup> rowGroups) {
         writer.startSegment();
         rowGroups.forEach(writer::writeRowGroup);
         writer.finishSegment(schema.columns(), schema.getNextColumnId(), List.of());
         int from = rowGroups.getFirst().from();
-        long group = groups[sorted.rowOrder()[from]];
+        long group = groups[rowOrder[from]];
         return new EncodedSegment(
                 partitions.getPartitionKey((int) (group / schema.bucketCount())),
                 (int) (group % schema.bucketCount()),

@@ -3,73 +3,97 @@ package io.cinder.storage.segment;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 
 /// Encodes one column of a row group, in sorted order. Holds scratch memory; not thread-safe.
 final class ChunkWriter {
     private final ByteWriter output;
     private final DictionaryCodec dictionaryCodec = new DictionaryCodec();
-    private final UsedRanks usedRanks = new UsedRanks();
+    private final UsedCodes usedCodes = new UsedCodes();
     private final long[] block = PackedIntegers.allocateBlock();
     private int[] presentRows = new int[0];
+    private long[] nullBits = new long[0];
+    private int[] chunkCodes = new int[0];
 
     ChunkWriter(ByteWriter output) {
         this.output = output;
     }
 
-    /// Writes the rows at positions `from` to `to` of the sort order.
-    void writeChunk(SortedBatch sorted, int columnIndex, int from, int to) {
+    /// Writes the rows at positions `from` to `to` of the sort order, and returns the bytes that a merge needs for
+    /// their decoded strings.
+    int writeChunk(SortedBatch sorted, int columnIndex, int from, int to) {
         int startPosition = output.getPosition();
         ColumnVector vector = sorted.batch().getVector(columnIndex);
-        StringRanks ranks = sorted.stringRanks().get(columnIndex);
         int[] rows = sorted.rowOrder();
-        int nextValue = from;
-        int valueEnd = to;
+        int firstValue = from;
+        int valueCount = to - from;
         if (vector.mayHaveNulls()) {
-            nextValue = 0;
-            valueEnd = selectPresentRows(vector.getNulls(), rows, from, to);
+            firstValue = 0;
+            valueCount = selectPresentRows(vector.getNulls(), rows, from, to);
             rows = presentRows;
         }
-        if (vector instanceof StringVector) {
-            usedRanks.collectRanks(ranks, rows, nextValue, valueEnd);
-        }
+        StringRanks ranks = sorted.stringRanks().get(columnIndex);
+        int entryCount = vector instanceof StringVector strings
+                ? assignChunkCodes(strings.getCodes(), ranks, rows, firstValue, valueCount)
+                : 0;
+        int writtenCount = 0;
         for (int start = from; start < to; start += Segment.BLOCK_ROW_COUNT) {
-            int valueCount = writeNulls(vector, sorted.rowOrder(), start, Segment.getBlockSize(start, to));
-            writeValues(vector, ranks, rows, nextValue, valueCount);
-            nextValue += valueCount;
+            int count = writeNulls(vector, start - from, Segment.getBlockSize(start, to));
+            switch (vector) {
+                case LongVector longs -> writeWords(longs.getValues(), rows, firstValue + writtenCount, count);
+                case Int128Vector decimals -> {
+                    writeWords(decimals.getHighWords(), rows, firstValue + writtenCount, count);
+                    writeWords(decimals.getLowWords(), rows, firstValue + writtenCount, count);
+                }
+                case StringVector _ -> writeCodes(writtenCount, count);
+            }
+            writtenCount += count;
         }
-        if (vector instanceof StringVector strings) {
-            dictionaryCodec.writeEntries(
-                    strings.getDictionary(), usedRanks.getBatchCodes(), usedRanks.getCount(), output);
-        }
+        int stringBytes = vector instanceof StringVector strings
+                ? writeDictionary(strings.getDictionary(), ranks, entryCount)
+                        + Integer.BYTES * Segment.getBlockSize(from, to)
+                : 0;
         output.writeChecksum(startPosition);
+        return stringBytes;
     }
 
+    /// Fills `presentRows` and `nullBits`, and returns the number of rows that are not NULL.
     private int selectPresentRows(boolean[] nulls, int[] rows, int from, int to) {
         presentRows = ScratchArrays.ensureLength(presentRows, to - from);
+        nullBits = ScratchArrays.ensureLength(nullBits, Math.ceilDiv(to - from, Long.SIZE));
         int count = 0;
-        for (int index = from; index < to; index++) {
-            presentRows[count] = rows[index];
-            count += nulls[rows[index]] ? 0 : 1;
+        for (int first = from; first < to; first += Long.SIZE) {
+            long word = 0;
+            for (int bit = 0; bit < Math.min(Long.SIZE, to - first); bit++) {
+                int row = rows[first + bit];
+                int flag = nulls[row] ? 1 : 0;
+                presentRows[count] = row;
+                count += 1 - flag;
+                word |= (long) flag << bit;
+            }
+            nullBits[(first - from) / Long.SIZE] = word;
         }
         return count;
     }
 
-    /// Returns the number of rows that are not NULL.
-    private int writeNulls(ColumnVector vector, int[] rows, int start, int rowCount) {
+    /// Fills `chunkCodes` for rows that are not NULL, and returns the number of their distinct strings.
+    private int assignChunkCodes(int[] codes, StringRanks ranks, int[] rows, int start, int count) {
+        chunkCodes = ScratchArrays.ensureLength(chunkCodes, count);
+        int[] ranksByCode = ranks.getRanksByCode();
+        for (int index = 0; index < count; index++) {
+            chunkCodes[index] = ranksByCode[codes[rows[start + index]]];
+        }
+        return usedCodes.renumberCodes(chunkCodes, 0, count, ranks.getRankCount());
+    }
+
+    /// Starts the block at `firstRow` of the chunk, and returns the number of its rows that are not NULL.
+    private int writeNulls(ColumnVector vector, int firstRow, int rowCount) {
+        int wordCount = vector.mayHaveNulls() ? Math.ceilDiv(rowCount, Long.SIZE) : 0;
         int nullCount = 0;
-        int wordCount = Math.ceilDiv(rowCount, Long.SIZE);
-        if (vector.mayHaveNulls()) {
-            boolean[] nulls = vector.getNulls();
-            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                int first = start + wordIndex * Long.SIZE;
-                long word = 0;
-                for (int index = Math.min(start + rowCount, first + Long.SIZE) - 1; index >= first; index--) {
-                    word = 2 * word + (nulls[rows[index]] ? 1 : 0);
-                }
-                block[wordIndex] = word;
-                nullCount += Long.bitCount(word);
-            }
+        for (int index = 0; index < wordCount; index++) {
+            block[index] = nullBits[firstRow / Long.SIZE + index];
+            nullCount += Long.bitCount(block[index]);
         }
         output.writeVarint(nullCount);
         if (nullCount > 0 && nullCount < rowCount) {
@@ -80,28 +104,29 @@ final class ChunkWriter {
         return rowCount - nullCount;
     }
 
-    private void writeValues(ColumnVector vector, StringRanks ranks, int[] rows, int start, int count) {
-        switch (vector) {
-            case LongVector longs -> gatherValues(longs.getValues(), rows, start, count);
-            case Int128Vector decimals -> {
-                gatherValues(decimals.getHighWords(), rows, start, count);
-                PackedIntegers.write(block, count, output);
-                gatherValues(decimals.getLowWords(), rows, start, count);
-            }
-            case StringVector _ -> {
-                long[] ranksByRow = ranks.getRanksByRow();
-                int[] chunkCodes = usedRanks.getChunkCodesByRank();
-                for (int index = 0; index < count; index++) {
-                    block[index] = chunkCodes[(int) ranksByRow[rows[start + index]]];
-                }
-            }
+    private void writeWords(long[] values, int[] rows, int start, int count) {
+        for (int index = 0; index < count; index++) {
+            block[index] = values[rows[start + index]];
         }
         PackedIntegers.write(block, count, output);
     }
 
-    private void gatherValues(long[] values, int[] rows, int start, int count) {
+    private void writeCodes(int start, int count) {
         for (int index = 0; index < count; index++) {
-            block[index] = values[rows[start + index]];
+            block[index] = chunkCodes[start + index];
         }
+        PackedIntegers.write(block, count, output);
+    }
+
+    /// Returns the size of the decoded dictionary.
+    private int writeDictionary(StringDictionary dictionary, StringRanks ranks, int entryCount) {
+        int[] codes = usedCodes.getOriginalCodes();
+        int sizeBytes = Integer.BYTES * entryCount;
+        for (int index = 0; index < entryCount; index++) {
+            codes[index] = ranks.getCodesByRank()[codes[index]];
+            sizeBytes += dictionary.getLength(codes[index]);
+        }
+        dictionaryCodec.writeEntries(dictionary, codes, entryCount, output);
+        return sizeBytes;
     }
 }

@@ -11,7 +11,7 @@ final class DictionarySorter {
     private final RadixSorter radixSorter;
     private final ArrayDeque<Run> tiedRuns = new ArrayDeque<>();
     private long[] keys = new long[0];
-    private int[] ranks = new int[0];
+
     private boolean[] differsFromPrevious = new boolean[0];
 
     DictionarySorter(RadixSorter radixSorter) {
@@ -19,10 +19,12 @@ final class DictionarySorter {
     }
 
     /// Stores one code per distinct entry in `sortedCodes`, in ascending order, and returns their count.
-    int sortEntries(StringDictionary dictionary, int[] sortedCodes) {
+    ///
+    /// @param ranks receives, by code, each entry's index in `sortedCodes`
+    int sortEntries(StringDictionary dictionary, int[] sortedCodes, int[] ranks) {
         int entryCount = dictionary.getEntryCount();
         keys = ScratchArrays.ensureLength(keys, entryCount);
-        ranks = ScratchArrays.ensureLength(ranks, entryCount);
+
         differsFromPrevious = ScratchArrays.ensureLength(differsFromPrevious, entryCount);
         if (entryCount == 0) {
             return 0;
@@ -42,11 +44,6 @@ final class DictionarySorter {
             sortedCodes[rank] = code;
         }
         return rank + 1;
-    }
-
-    /// Returns, by code, each entry's index among the distinct entries of the last sort.
-    int[] getRanks() {
-        return ranks;
     }
 
     private void sortRun(StringDictionary dictionary, int[] codes, Run run) {

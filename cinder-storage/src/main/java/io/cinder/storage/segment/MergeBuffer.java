@@ -2,98 +2,182 @@ package io.cinder.storage.segment;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
-import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
-import io.cinder.core.schema.DataType;
-import java.util.Arrays;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
+import io.cinder.core.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/// The decoded rows of a merge that are not written yet. Not thread-safe.
+/// The blocks of one round of a merge, as consecutive rows of a batch. Reusable; not thread-safe.
+///
+/// Sort key and string columns are decoded when a block is added. The other columns share one vector and are decoded
+/// just before they are written, so that their values never leave the CPU cache.
 final class MergeBuffer {
-    private final List<DataType> types;
-    private final long[] scratch = PackedIntegers.allocateBlock();
+    private final TableSchema schema;
+    private final List<Column> columns;
     private final ColumnBatch rows;
-    private final ColumnBatch spare;
-    private int generation;
+    private final boolean[] isDeferred;
+    private final List<MergeBlock> blocks = new ArrayList<>();
+    private final UsedCodes usedCodes = new UsedCodes();
+    private final long[] scratch = PackedIntegers.allocateBlock();
+    private final LongVector versions = new LongVector(Segment.VERSION_COLUMN.type(), Segment.BLOCK_ROW_COUNT);
+    private int[] selectedRows = new int[0];
+    private int selectedCount;
 
-    MergeBuffer(List<DataType> types) {
-        this.types = types;
-        this.rows = ColumnBatch.create(types, 0);
-        this.spare = ColumnBatch.create(types, 0);
+    /// @param columns those of `schema`, then the version column if rows are selected or stored by version
+    MergeBuffer(TableSchema schema, List<Column> columns) {
+        this.schema = schema;
+        this.columns = columns;
+        isDeferred = new boolean[columns.size()];
+        Map<PhysicalType, ColumnVector> sharedVectors = new EnumMap<>(PhysicalType.class);
+        List<ColumnVector> vectors = new ArrayList<>();
+        for (Column column : columns) {
+            PhysicalType type = column.type().getPhysicalType();
+            boolean deferred =
+                    type != PhysicalType.STRING && !schema.sortColumnIds().contains(column.id());
+            isDeferred[vectors.size()] = deferred;
+            ColumnVector vector = ColumnVector.create(column.type(), 0);
+            vectors.add(deferred ? sharedVectors.computeIfAbsent(type, _ -> vector) : vector);
+        }
+        rows = new ColumnBatch(vectors, 0);
     }
 
-    List<DataType> getTypes() {
-        return types;
+    boolean hasLayout(TableSchema otherSchema, List<Column> otherColumns) {
+        return schema.sortColumnIds().equals(otherSchema.sortColumnIds()) && columns.equals(otherColumns);
     }
 
     ColumnBatch getRows() {
         return rows;
     }
 
-    long[] getScratch() {
-        return scratch;
-    }
-
-    /// Returns an empty batch for temporary use.
-    ColumnBatch getSpareBatch() {
-        spare.clear();
-        return spare;
-    }
-
-    /// Changes whenever the dictionaries are rebuilt, which invalidates their codes.
-    int getGeneration() {
-        return generation;
-    }
-
-    /// Keeps only `rowIndexes[from..to)`, and only the strings that those rows use.
-    void retainRows(int[] rowIndexes, int from, int to) {
-        ColumnBatch retained = getSpareBatch();
-        copyRows(rows, rowIndexes, from, to, retained);
+    void clear() {
         rows.clear();
-        copyRows(retained, IntStream.range(0, to - from).toArray(), 0, to - from, rows);
-        generation++;
+        blocks.clear();
     }
 
-    /// Appends the rows `rowIndexes[from..to)` of `source` to `target`.
-    static void copyRows(ColumnBatch source, int[] rowIndexes, int from, int to, ColumnBatch target) {
-        int offset = target.getRowCount();
-        int[] selected = Arrays.copyOfRange(rowIndexes, from, to);
-        target.ensureCapacity(offset + selected.length);
-        for (int columnIndex = 0; columnIndex < source.getVectors().size(); columnIndex++) {
-            copyValues(source.getVector(columnIndex), selected, target.getVector(columnIndex), offset);
+    void addBlock(MergeBlock block) {
+        int offset = rows.getRowCount();
+        rows.setRowCount(offset + block.getRowCount());
+        rows.ensureCapacity(rows.getRowCount());
+        for (int columnIndex = 0; columnIndex < isDeferred.length; columnIndex++) {
+            ColumnChunk chunk = block.chunks().get(columnIndex);
+            if (rows.getVector(columnIndex) instanceof StringVector strings) {
+                decodeStrings(chunk, block.blockIndex(), strings, offset);
+            } else if (!isDeferred[columnIndex]) {
+                chunk.decodeBlock(block.blockIndex(), rows.getVector(columnIndex), offset, 0, scratch);
+            }
         }
-        target.setRowCount(offset + selected.length);
+        blocks.add(block);
     }
 
-    private static void copyValues(ColumnVector source, int[] selected, ColumnVector target, int offset) {
-        if (source.mayHaveNulls()) {
-            boolean[] nulls = target.getNullsForWrite();
-            for (int index = 0; index < selected.length; index++) {
-                nulls[offset + index] = source.isNull(selected[index]);
-            }
+    SortKey getLastKey() {
+        return new SortKey(schema, rows, rows.getRowCount() - 1);
+    }
+
+    /// Makes the vector of a column hold its values, until the next call.
+    void loadColumn(int columnIndex) {
+        if (!isDeferred[columnIndex]) {
+            return;
         }
-        switch (source) {
-            case LongVector longs -> copyWords(longs.getValues(), selected, ((LongVector) target).getValues(), offset);
-            case Int128Vector decimals -> {
-                copyWords(decimals.getHighWords(), selected, ((Int128Vector) target).getHighWords(), offset);
-                copyWords(decimals.getLowWords(), selected, ((Int128Vector) target).getLowWords(), offset);
-            }
-            case StringVector strings -> {
-                StringVector targetStrings = (StringVector) target;
-                for (int index = 0; index < selected.length; index++) {
-                    targetStrings.getCodes()[offset + index] = strings.getCodes()[selected[index]];
-                }
-                new CodeMapping(strings.getDictionary())
-                        .translateCodes(targetStrings, offset, offset + selected.length);
-            }
+        ColumnVector vector = rows.getVector(columnIndex);
+        vector.clear();
+        int offset = 0;
+        for (MergeBlock block : blocks) {
+            block.chunks().get(columnIndex).decodeBlock(block.blockIndex(), vector, offset, 0, scratch);
+            offset += block.getRowCount();
         }
     }
 
-    private static void copyWords(long[] source, int[] selected, long[] target, int offset) {
-        for (int index = 0; index < selected.length; index++) {
-            target[offset + index] = source[selected[index]];
+    /// Selects the unwritten rows up to `maxKey`, or all if it is null, and returns the blocks that have later rows.
+    List<MergeBlock> selectRows(@Nullable SortKey maxKey) {
+        selectedRows = ScratchArrays.ensureLength(selectedRows, rows.getRowCount());
+        selectedCount = 0;
+        List<MergeBlock> remainingBlocks = new ArrayList<>();
+        int offset = 0;
+        for (MergeBlock block : blocks) {
+            int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
+            selectBlockRows(block, endRow, offset);
+            if (endRow < block.getRowCount()) {
+                remainingBlocks.add(block.withFirstRow(endRow));
+            }
+            offset += block.getRowCount();
         }
+        return remainingBlocks;
+    }
+
+    int[] getSelectedRows() {
+        return selectedRows;
+    }
+
+    int getSelectedCount() {
+        return selectedCount;
+    }
+
+    private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
+        StringDictionary dictionary = target.getDictionary();
+        int firstCode = dictionary.getEntryCount();
+        if (chunk.getBlockCount() == 1) {
+            // The block uses every entry, so the dictionary is appended whole.
+            chunk.appendDictionary(dictionary, scratch);
+            chunk.decodeBlock(0, target, offset, firstCode, scratch);
+            return;
+        }
+        chunk.decodeBlock(blockIndex, target, offset, 0, scratch);
+        int end = offset + chunk.getRowCount(blockIndex);
+        int nullCount = chunk.getNullCount(blockIndex);
+        if (nullCount == end - offset) {
+            return;
+        }
+        int[] codes = target.getCodes();
+        if (nullCount > 0) {
+            // A NULL row has an undefined code.
+            int maxCode = (int) chunk.getMax(blockIndex);
+            for (int row = offset; row < end; row++) {
+                codes[row] = Math.min(codes[row] & Integer.MAX_VALUE, maxCode);
+            }
+        }
+        StringDictionary source = chunk.getDictionary();
+        int usedCount = usedCodes.renumberCodes(codes, offset, end, source.getEntryCount());
+        for (int code = 0; code < usedCount; code++) {
+            dictionary.copyEntry(source, usedCodes.getOriginalCodes()[code]);
+        }
+        for (int row = offset; row < end; row++) {
+            codes[row] += firstCode;
+        }
+    }
+
+    /// Returns the first row of a block, which is at `offset` of the batch, whose key exceeds `key`.
+    private int findRowAfter(SortKey key, MergeBlock block, int offset) {
+        int low = block.firstRow();
+        int high = block.getRowCount();
+        // Most blocks end before the key, so the search starts at the last row.
+        for (int row = high - 1; low < high; row = (low + high) >>> 1) {
+            if (SortKey.ORDER.compare(new SortKey(schema, rows, offset + row), key) <= 0) {
+                low = row + 1;
+            } else {
+                high = row;
+            }
+        }
+        return low;
+    }
+
+    private void selectBlockRows(MergeBlock block, int endRow, int offset) {
+        boolean coversAllRows = block.selection().coversAllRows();
+        if (!coversAllRows) {
+            block.chunks().getLast().decodeBlock(block.blockIndex(), versions, 0, 0, scratch);
+        }
+        int count = selectedCount;
+        for (int row = block.firstRow(); row < endRow; row++) {
+            if (coversAllRows || block.selection().versions().contains(versions.getValues()[row])) {
+                selectedRows[count++] = offset + row;
+            }
+        }
+        selectedCount = count;
     }
 }

@@ -11,7 +11,7 @@ final class RadixSorter {
     private static final int MAX_PASS_COUNT = 3;
     private static final int INSERTION_SORT_LIMIT = 48;
 
-    private final int[] digitOffsets = new int[1 << MAX_DIGIT_BITS];
+    private final int[] digitOffsets = new int[MAX_PASS_COUNT << MAX_DIGIT_BITS];
     private long[] packed = new long[0];
     private long[] spare = new long[0];
     private int[] spareItems = new int[0];
@@ -35,11 +35,11 @@ final class RadixSorter {
                 Math.min(Long.bitCount(varyingBits), Math.min(MAX_PASS_COUNT * maxDigitBits, Long.SIZE - positionBits));
         long sortedBits = Long.expand(-1L << (Long.bitCount(varyingBits) - keyBits), varyingBits);
 
-        packKeys(keys, from, count, sortedBits, positionBits);
         int passCount = Math.ceilDiv(keyBits, maxDigitBits);
         int digitBits = Math.ceilDiv(keyBits, passCount);
+        packKeys(keys, from, count, sortedBits, positionBits, digitBits);
         for (int pass = 0; pass < passCount; pass++) {
-            sortByDigit(count, positionBits + pass * digitBits, digitBits);
+            sortByDigit(count, positionBits + pass * digitBits, digitBits, pass << digitBits);
         }
         permutePairs(keys, items, from, count, positionBits);
         if (sortedBits != varyingBits) {
@@ -56,27 +56,32 @@ final class RadixSorter {
         return end;
     }
 
-    private void packKeys(long[] keys, int from, int count, long sortedBits, int positionBits) {
+    /// Also counts the digits of every pass. Adjacent keys often share a digit, and three counters do not wait for each
+    /// other's stores.
+    private void packKeys(long[] keys, int from, int count, long sortedBits, int positionBits, int digitBits) {
         packed = ScratchArrays.ensureLength(packed, count);
         spare = ScratchArrays.ensureLength(spare, count);
         long[] target = packed;
+        int[] counts = digitOffsets;
+        int radix = 1 << digitBits;
+        Arrays.fill(counts, 0, MAX_PASS_COUNT * radix, 0);
         for (int index = 0; index < count; index++) {
-            target[index] = (Long.compress(keys[from + index], sortedBits) << positionBits) | index;
+            long key = Long.compress(keys[from + index], sortedBits);
+            target[index] = (key << positionBits) | index;
+            counts[(int) key & (radix - 1)]++;
+            counts[radix + ((int) (key >>> digitBits) & (radix - 1))]++;
+            counts[2 * radix + (int) (key >>> (2 * digitBits))]++;
         }
     }
 
-    private void sortByDigit(int count, int shift, int digitBits) {
+    private void sortByDigit(int count, int shift, int digitBits, int firstCounter) {
         long[] source = packed;
         long[] target = spare;
         int[] offsets = digitOffsets;
         int mask = (1 << digitBits) - 1;
-        Arrays.fill(offsets, 0, mask + 1, 0);
-        for (int index = 0; index < count; index++) {
-            offsets[(int) (source[index] >>> shift) & mask]++;
-        }
         int offset = 0;
         for (int digit = 0; digit <= mask; digit++) {
-            int digitCount = offsets[digit];
+            int digitCount = offsets[firstCounter + digit];
             offsets[digit] = offset;
             offset += digitCount;
         }

@@ -4,20 +4,26 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringVector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /// The rows at positions `from` to `to` of a batch's sort order, and the location of their encoded chunks.
 ///
-/// @param chunkOffsets by column; like `chunkLengths`, it is filled by [SegmentWriter#encodeRowGroups]
-record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths) {
+/// @param chunkOffsets by column; like the other arrays, it is filled by [SegmentWriter#encodeRowGroups]
+/// @param stringSizes the bytes that a merge needs for the decoded strings of each chunk
+record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] stringSizes) {
     /// One `long` column of a row group then fits a 1 MB L2 cache beside the row order, while it is gathered.
     private static final int MAX_ROW_COUNT = 64 * Segment.BLOCK_ROW_COUNT;
 
-    /// Bounds the memory of a merge or scan of wide rows: once for fixed-width values, and once for string bytes.
-    static final int MAX_BYTES = 8 << 20;
+    /// Bounds the memory of a merge or scan of wide rows.
+    private static final int MAX_FIXED_WIDTH_BYTES = 8 << 20;
+
+    /// A merge holds several copies of the strings of each row group.
+    static final int MAX_STRING_BYTES = 2 << 20;
 
     static int getMaxRowCount(int columnCount) {
-        return Math.clamp(MAX_BYTES / (Long.BYTES * columnCount), Segment.BLOCK_ROW_COUNT, MAX_ROW_COUNT);
+        return Math.clamp(MAX_FIXED_WIDTH_BYTES / (Long.BYTES * columnCount), Segment.BLOCK_ROW_COUNT, MAX_ROW_COUNT);
     }
 
     static long getStringBytes(ColumnBatch batch) {
@@ -30,21 +36,51 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths) {
         return sizeBytes;
     }
 
-    /// Divides the positions from `from` to `to` into row groups of equal size.
-    static List<RowGroup> splitRows(ColumnBatch batch, int from, int to) {
-        if (from == to) {
-            return List.of();
-        }
-        int columnCount = batch.getVectors().size();
-        long stringBytes = getStringBytes(batch) * (to - from) / batch.getRowCount();
-        int groupCount =
-                Math.max(Math.ceilDiv(to - from, getMaxRowCount(columnCount)), (int) (stringBytes / MAX_BYTES));
-        int rowsPerGroup = Math.ceilDiv(to - from, groupCount);
-        List<RowGroup> rowGroups = new ArrayList<>(groupCount);
-        for (int start = from; start < to; start += rowsPerGroup) {
-            rowGroups.add(new RowGroup(
-                    start, Math.min(to, start + rowsPerGroup), new int[columnCount], new int[columnCount]));
+    /// Divides the positions from `from` to `to` into row groups, of equal size unless their strings are too long.
+    static List<RowGroup> splitRows(SortedBatch sorted, int from, int to) {
+        int columnCount = sorted.batch().getVectors().size();
+        int maxRowCount = getMaxRowCount(columnCount);
+        boolean hasLongStrings = getStringBytes(sorted.batch()) > MAX_STRING_BYTES;
+        List<RowGroup> rowGroups = new ArrayList<>(1);
+        int start = from;
+        while (start < to) {
+            int end = start + Math.ceilDiv(to - start, Math.ceilDiv(to - start, maxRowCount));
+            if (hasLongStrings) {
+                end = limitStringBytes(sorted, start, end);
+            }
+            rowGroups.add(new RowGroup(start, end, new int[columnCount], new int[columnCount], new int[columnCount]));
+            start = end;
         }
         return rowGroups;
+    }
+
+    /// Returns the position after the row with which the distinct strings from `from` on reach the limit, or `to`.
+    private static int limitStringBytes(SortedBatch sorted, int from, int to) {
+        List<IntUnaryOperator> counters = new ArrayList<>();
+        for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
+            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings) {
+                counters.add(createNewByteCounter(strings, sorted.stringRanks().get(columnIndex)));
+            }
+        }
+        int position = from;
+        for (long sizeBytes = 0; position < to && sizeBytes < MAX_STRING_BYTES; position++) {
+            for (IntUnaryOperator counter : counters) {
+                sizeBytes += counter.applyAsInt(sorted.rowOrder()[position]);
+            }
+        }
+        return position;
+    }
+
+    /// Returns a function from a row to the length of its string, or to 0 if an earlier call had the same string.
+    private static IntUnaryOperator createNewByteCounter(StringVector strings, StringRanks ranks) {
+        var seenRanks = new BitSet();
+        return row -> {
+            int code = strings.getCodes()[row];
+            if (strings.isNull(row) || seenRanks.get(ranks.getRanksByCode()[code])) {
+                return 0;
+            }
+            seenRanks.set(ranks.getRanksByCode()[code]);
+            return strings.getDictionary().getLength(code);
+        };
     }
 }

@@ -19,23 +19,21 @@ final class RowSorter {
     private final DictionarySorter dictionarySorter = new DictionarySorter(radixSorter);
     private final List<StringRanks> stringRanks = new ArrayList<>();
     private long[] keys = new long[0];
-    private int[] rowOrder = new int[0];
 
     /// Sorts by `leadingFields`, then by the sort key of `schema`, whose columns are the first ones of `batch`.
-    SortedBatch sortRows(TableSchema schema, ColumnBatch batch, List<KeyField> leadingFields) {
-        int rowCount = batch.getRowCount();
+    ///
+    /// @param rowOrder starts with `rowCount` row indexes of `batch`, which are sorted in place
+    SortedBatch sortRows(
+            TableSchema schema, ColumnBatch batch, List<KeyField> leadingFields, int[] rowOrder, int rowCount) {
         rankStrings(batch);
         List<KeyField> fields = new ArrayList<>(leadingFields);
         for (int columnId : schema.sortColumnIds()) {
             addKeyFields(batch, schema.getColumnIndex(columnId), fields);
         }
         keys = ScratchArrays.ensureLength(keys, rowCount);
-        rowOrder = ScratchArrays.ensureLength(rowOrder, rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            rowOrder[row] = row;
-        }
+
         fields.removeIf(field -> field.bitWidth() == 0);
-        sortRange(fields, 0, 0, rowCount);
+        sortRange(fields, 0, rowOrder, 0, rowCount);
         return new SortedBatch(batch, rowOrder, stringRanks);
     }
 
@@ -45,7 +43,7 @@ final class RowSorter {
                 stringRanks.add(new StringRanks());
             }
             if (batch.getVector(columnIndex) instanceof StringVector strings) {
-                stringRanks.get(columnIndex).rankRows(strings, batch.getRowCount(), dictionarySorter);
+                stringRanks.get(columnIndex).rankEntries(strings.getDictionary(), dictionarySorter);
             }
         }
     }
@@ -59,7 +57,7 @@ final class RowSorter {
         long[] leadingWords = switch (vector) {
             case LongVector longs -> longs.getValues();
             case Int128Vector decimals -> decimals.getHighWords();
-            case StringVector _ -> stringRanks.get(columnIndex).getRanksByRow();
+            case StringVector strings -> stringRanks.get(columnIndex).rankRows(strings, rowCount);
         };
         zeroNullRows(vector, leadingWords, rowCount);
         fields.add(KeyField.Offset.ofSigned(leadingWords, rowCount));
@@ -79,7 +77,7 @@ final class RowSorter {
         }
     }
 
-    private void sortRange(List<KeyField> fields, int firstField, int from, int to) {
+    private void sortRange(List<KeyField> fields, int firstField, int[] rowOrder, int from, int to) {
         Arrays.fill(keys, from, to, 0);
         int nextField = firstField;
         int freeBits = Long.SIZE;
@@ -93,7 +91,7 @@ final class RowSorter {
         while (nextField < fields.size() && start < to) {
             int end = RadixSorter.findRunEnd(keys, start, to, -1L);
             if (end - start > 1) {
-                sortRange(fields, nextField, start, end);
+                sortRange(fields, nextField, rowOrder, start, end);
             }
             start = end;
         }

@@ -70,6 +70,10 @@ public final class Segment {
         return footer.nextColumnId();
     }
 
+    long getMaxRowGroupBytes() {
+        return footer.maxRowGroupBytes();
+    }
+
     public int getRowGroupCount() {
         return footer.rowCounts().length;
     }

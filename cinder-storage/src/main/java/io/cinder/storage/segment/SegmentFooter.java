@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 ///
 /// @param chunkOffsets the start of each chunk, row group by row group, then the start of the version table
 /// @param nextColumnId that of the writer's schema; an absent column with a lower ID had been dropped
+/// @param maxRowGroupBytes the most memory that a merge needs for one row group
 record SegmentFooter(
         int[] columnIds,
         int[] rowCounts,
@@ -17,7 +18,8 @@ record SegmentFooter(
         int versionTableLength,
         long minVersion,
         long maxVersion,
-        int nextColumnId) {
+        int nextColumnId,
+        long maxRowGroupBytes) {
     /// One read covers the trailer and the footer of all but large or very wide segments.
     private static final int TAIL_READ_BYTES = 1024;
 
@@ -94,6 +96,7 @@ record SegmentFooter(
                 input.readCount(),
                 input.readVarint(),
                 input.readVarint(),
-                input.readCount());
+                input.readCount(),
+                input.readVarint());
     }
 }

@@ -14,7 +14,8 @@ import java.util.zip.CRC32C;
 ///     VersionTable := count:varint (versionDelta:varint transactionIdDelta:svarint rowCount:varint)* checksum:int32
 ///     Footer   := columnCount:varint (columnId:svarint){columnCount}
 ///                 rowGroupCount:varint (rowCount:varint chunkLength:varint{columnCount}){rowGroupCount}
-///                 versionTableLength:varint minVersion:varint maxVersion:varint nextColumnId:varint checksum:int32
+///                 versionTableLength:varint minVersion:varint maxVersion:varint nextColumnId:varint
+///                 maxRowGroupBytes:varint checksum:int32
 ///     Trailer  := footerLength:int32 formatVersion:int32 magic:int32 checksum:int32
 ///
 /// A block has a bitmap only if some but not all of its rows are NULL, and stores the values of the other rows: longs,

@@ -3,27 +3,31 @@ package io.cinder.storage.segment;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 
-/// A string column as integers that sort like its strings. Reused from batch to batch; not thread-safe.
+/// Maps the codes of a dictionary to integers that sort like its strings. Reused from batch to batch; not thread-safe.
 final class StringRanks {
     private int[] codesByRank = new int[0];
+    private int[] ranksByCode = new int[0];
     private long[] ranksByRow = new long[0];
     private int rankCount;
 
-    void rankRows(StringVector vector, int rowCount, DictionarySorter sorter) {
-        StringDictionary dictionary = vector.getDictionary();
+    void rankEntries(StringDictionary dictionary, DictionarySorter sorter) {
         codesByRank = ScratchArrays.ensureLength(codesByRank, dictionary.getEntryCount());
+        ranksByCode = ScratchArrays.ensureLength(ranksByCode, dictionary.getEntryCount());
+        rankCount = sorter.sortEntries(dictionary, codesByRank, ranksByCode);
+    }
+
+    /// Returns the rank of each row of a vector with the ranked dictionary. That of a NULL row is undefined.
+    long[] rankRows(StringVector vector, int rowCount) {
         ranksByRow = ScratchArrays.ensureLength(ranksByRow, rowCount);
-        rankCount = sorter.sortEntries(dictionary, codesByRank);
-        if (rankCount == 0) {
-            return;
-        }
-        int[] ranks = sorter.getRanks();
         int[] codes = vector.getCodes();
-        int maxCode = dictionary.getEntryCount() - 1;
-        for (int row = 0; row < rowCount; row++) {
-            // Clamping the undefined code of a NULL row is cheaper than a branch on its flag.
-            ranksByRow[row] = ranks[Math.min(codes[row] & Integer.MAX_VALUE, maxCode)];
+        int maxCode = vector.getDictionary().getEntryCount() - 1;
+        if (maxCode >= 0) {
+            for (int row = 0; row < rowCount; row++) {
+                // Clamping the undefined code of a NULL row is cheaper than a branch on its flag.
+                ranksByRow[row] = ranksByCode[Math.min(codes[row] & Integer.MAX_VALUE, maxCode)];
+            }
         }
+        return ranksByRow;
     }
 
     int getRankCount() {
@@ -34,7 +38,7 @@ final class StringRanks {
         return codesByRank;
     }
 
-    long[] getRanksByRow() {
-        return ranksByRow;
+    int[] getRanksByCode() {
+        return ranksByCode;
     }
 }

@@ -16,6 +16,7 @@ import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.checkpoint.Checkpointer;
 import io.cinder.storage.compaction.MergerPool;
+import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.replica.LocalStorage;
@@ -26,9 +27,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Turns the staged pieces of a file load into durable pending parts of this node. It belongs to the event loop.
 public final class PieceMerger {
+    private static final Logger LOG = LoggerFactory.getLogger(PieceMerger.class);
+
     /// Several times the jobs that can run at once, so that a deposed leader's task still meets the newer
     /// revision.
     private static final int MAX_REMEMBERED_JOB_COUNT = 256;
@@ -92,11 +98,38 @@ public final class PieceMerger {
     private CompletableFuture<Void> mergeTablet(
             FileTask.MergeTablets task, JobProgress progress, FileTask.Bucket bucket, BooleanSupplier isCancelled) {
         storage.diskMonitor().checkSpaceForFileLoads();
-        var pieces = new PieceReader(context.incarnation(), peers, progress.failingHolders(), task, bucket.index());
-        var merge = new TabletMerge(storage, mergers, task.schema(), pieces, isCancelled);
-        return merge.start()
+        FileTask.MergedPart merged = bucket.merged();
+        if (merged == null || progress.failingHolders().contains(merged.holder())) {
+            var pieces = new PieceReader(context.incarnation(), peers, progress.failingHolders(), task, bucket.index());
+            return writePart(
+                    task,
+                    bucket,
+                    writer -> new TabletMerge(storage, mergers, task.schema(), pieces, writer, isCancelled).start());
+        }
+        var part = new PartId(task.transactionId(), bucket.tabletId());
+        return writePart(
+                        task,
+                        bucket,
+                        writer -> new PartCopy(storage.environment(), peers, writer, part, merged).start())
+                .exceptionallyCompose(failure -> {
+                    LOG.info(
+                            "Merging part={} again, because copying it failed: {}",
+                            part,
+                            CinderException.from(failure).getMessage());
+                    progress.failingHolders().add(merged.holder());
+                    return mergeTablet(task, progress, bucket, isCancelled);
+                });
+    }
+
+    private CompletableFuture<Void> writePart(
+            FileTask.MergeTablets task,
+            FileTask.Bucket bucket,
+            Function<SegmentFileWriter, CompletableFuture<List<TabletMerge.Output>>> writeSegments) {
+        SegmentFileWriter writer = storage.directory().createWriter();
+        return writeSegments
+                .apply(writer)
                 .thenAccept(outputs -> installPart(task, bucket, outputs))
-                .whenComplete((_, _) -> merge.close());
+                .whenComplete((_, _) -> writer.close());
     }
 
     /// Never replaces a part that this node may have confirmed for the same or a newer revision.

@@ -10,6 +10,8 @@ import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.segment.MergePlanner;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ import java.util.function.BooleanSupplier;
 ///
 /// The replicas of a tablet must agree on the number of segments. It depends only on the sizes and the order of
 /// the pieces, so the limits here are constants and not settings.
-final class TabletMerge implements AutoCloseable {
+final class TabletMerge {
     /// The pieces of one merge are in memory.
     private static final int MAX_GROUP_BYTES = 32 << 20;
     private static final int MAX_GROUP_PIECE_COUNT = 128;
@@ -50,24 +52,19 @@ final class TabletMerge implements AutoCloseable {
             MergerPool mergers,
             TableSchema schema,
             PieceReader pieces,
+            SegmentFileWriter writer,
             BooleanSupplier isCancelled) {
         this.storage = storage;
         this.mergers = mergers;
         this.schema = schema;
         this.pieces = pieces;
         this.isCancelled = isCancelled;
-        this.writer = storage.directory().createWriter();
+        this.writer = writer;
     }
 
-    /// The segments stay pinned until [#close].
     CompletableFuture<List<Output>> start() {
         runNextStep();
         return result;
-    }
-
-    @Override
-    public void close() {
-        writer.close();
     }
 
     private void runNextStep() {
@@ -80,7 +77,7 @@ final class TabletMerge implements AutoCloseable {
             List<SegmentSource> inputs = group;
             group = new ArrayList<>();
             groupBytes = 0;
-            continueAfter(mergeSources(inputs).thenAccept(outputs::add));
+            continueAfter(mergeSources(inputs).thenAccept(outputs::addAll));
         } else if (outputs.size() > MAX_SEGMENT_COUNT) {
             // Merges the oldest outputs, which are the smallest, and no more of them than the limit requires.
             int fanIn = Math.min(
@@ -89,7 +86,7 @@ final class TabletMerge implements AutoCloseable {
             List<Output> oldest = outputs.subList(0, fanIn);
             List<StoredSegment> inputs = List.copyOf(Lists.transform(oldest, Output::segment));
             oldest.clear();
-            continueAfter(mergeSources(inputs).thenAccept(outputs::add));
+            continueAfter(mergeSources(inputs).thenAccept(outputs::addAll));
         } else {
             result.complete(outputs);
         }
@@ -104,10 +101,15 @@ final class TabletMerge implements AutoCloseable {
         group.add(SegmentSource.of(bytes));
     }
 
-    private CompletableFuture<Output> mergeSources(List<? extends SegmentSource> sources) {
+    /// Returns one output, unless the decoded strings of `sources` need several merges.
+    private CompletableFuture<List<Output>> mergeSources(List<? extends SegmentSource> sources) {
         return storage.environment().workers().submit(WorkClass.BULK, () -> {
-            long rowCount = mergers.mergeLoadSegments(schema, sources, writer);
-            return new Output(writer.finishSegment(), Math.toIntExact(rowCount));
+            List<Output> merged = new ArrayList<>();
+            for (List<Segment> inputs : MergePlanner.partitionLoadSegments(sources)) {
+                long rowCount = mergers.mergeLoadSegments(schema, inputs, writer);
+                merged.add(new Output(writer.finishSegment(), Math.toIntExact(rowCount)));
+            }
+            return merged;
         });
     }
 }

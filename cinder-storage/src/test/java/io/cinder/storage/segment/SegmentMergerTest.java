@@ -42,24 +42,24 @@ class SegmentMergerTest {
     }
 
     @Test
-    void refusesThreeInputsOverTheBufferLimitButMergesTwo() throws IOException {
+    void plansMergesByDecodedSizeWithAtLeastTwoInputs() {
         var schema = new TableSchema(
                 1, List.of(new Column(0, "content", DataType.STRING, false)), List.of(0), List.of(0), 1, null);
-        List<SegmentSelection> inputs = new ArrayList<>();
-        for (int version = 1; version <= 3; version++) {
-            Segment segment = encodeVersion(schema, List.of(List.of(version + "x".repeat(999))), version);
-            inputs.add(new SegmentSelection(segment, VersionSet.ALL));
-        }
+        String padding = "x".repeat(50_000);
+        Segment segment = encodeVersion(schema, List.of(List.of("a" + padding), List.of("b" + padding)), 1);
+        List<Segment> inputs = Collections.nCopies(7, segment);
 
-        assertThat(merger.mergeSegments(schema, inputs, _ -> {}, 4_000)).hasSize(3);
-        assertThat(merger.mergeSegments(schema, inputs.subList(0, 2), _ -> {}, 1_500))
-                .hasSize(2);
-        assertThatThrownBy(() -> merger.mergeSegments(schema, inputs, _ -> {}, 1_500))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+        assertThat(segment.getSizeBytes()).isLessThan(1_000);
+        assertThat(MergePlanner.partitionInputs(inputs, input -> input, 350_000))
+                .map(List::size)
+                .containsExactly(3, 3, 1);
+        assertThat(MergePlanner.partitionInputs(inputs, input -> input, 1))
+                .map(List::size)
+                .containsExactly(2, 2, 2, 1);
     }
 
     @Test
-    void mergesLoadSegmentsThatDecodeToMoreThanTheHeap() throws IOException {
+    void mergesLoadSegmentsThatDecodeToMoreThanTheHeap() {
         var key = new Column(0, "id", DataType.BIGINT, false);
         var schema = new TableSchema(
                 1, List.of(key, new Column(1, "content", DataType.STRING, false)), List.of(0), List.of(0), 1, null);
@@ -67,15 +67,11 @@ class SegmentMergerTest {
         ColumnBatch batch =
                 RandomTable.createBatch(schema, List.of(List.of(1, "a" + padding), List.of(2, "b" + padding)));
         int sourceCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / padding.length() / 2 + 1);
-        SegmentSource source =
-                SegmentSource.of(encoder.encodeBatch(schema, batch).getFirst().bytes());
-        var bytes = new ByteArrayOutputStream();
+        ByteBuffer source = encoder.encodeBatch(schema, batch).getFirst().bytes();
 
-        long rowCount = merger.mergeLoadSegments(
-                schema, Collections.nCopies(sourceCount, source), Channels.newChannel(bytes)::write);
+        Segment merged =
+                Segment.open(SegmentSource.of(merger.mergeInMemory(schema, Collections.nCopies(sourceCount, source))));
 
-        Segment merged = Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray())));
-        assertThat(rowCount).isEqualTo(2L * sourceCount);
         assertThat(RandomTable.readRows(merged, List.of(key)))
                 .extracting(List::getFirst)
                 .hasSize(2 * sourceCount)

@@ -1,0 +1,75 @@
+package io.cinder.storage.repair;
+
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.replica.ReadSegmentRange;
+import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.file.StoredSegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/// Copies segments of one tablet from a peer to local files. It belongs to the event loop, and copies one at a time.
+public final class SegmentCopier {
+    /// After this time, the caller chooses another source.
+    private static final Duration RANGE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Environment environment;
+    private final PeerClient peers;
+    private final SegmentFileWriter writer;
+    private final WorkClass workClass;
+    private Duration stallDelay = RANGE_TIMEOUT;
+    private Runnable stallListener = () -> {};
+    private boolean cancelled;
+
+    public SegmentCopier(Environment environment, PeerClient peers, SegmentFileWriter writer, WorkClass workClass) {
+        this.environment = environment;
+        this.peers = peers;
+        this.writer = writer;
+        this.workClass = workClass;
+    }
+
+    /// Calls `listener` the first time that the source leaves a range unanswered for `delay`.
+    void setStallListener(Duration delay, Runnable listener) {
+        stallDelay = delay;
+        stallListener = listener;
+    }
+
+    /// Makes a copy fail instead of requesting another range.
+    void cancel() {
+        cancelled = true;
+        stallListener = () -> {};
+    }
+
+    /// Copies the range of `request` and all later ones. The caller verifies the checksums.
+    public CompletableFuture<StoredSegment> copySegment(ReadSegmentRange request) {
+        if (cancelled) {
+            return CompletableFuture.failedFuture(new CancellationException("Another peer was faster"));
+        }
+        Cancellable stallTimer = environment.scheduler().schedule(stallDelay, () -> {
+            stallListener.run();
+            stallListener = () -> {};
+        });
+        return peers.callPeer(request.source().nodeId(), request, RANGE_TIMEOUT)
+                .whenComplete((_, _) -> stallTimer.cancel())
+                .thenCompose(range -> {
+                    ReadSegmentRange next = request.skipBytes(range.bytes().remaining());
+                    if (next.segmentOffset() == request.location().sizeBytes()) {
+                        return storeLastRange(range.bytes());
+                    }
+                    return environment
+                            .workers()
+                            .submit(workClass, () -> {
+                                writer.write(range.bytes().duplicate());
+                                return next;
+                            })
+                            .thenCompose(this::copySegment);
+                });
+    }
+
+    CompletableFuture<StoredSegment> storeLastRange(ByteBuffer bytes) {
+        return environment.workers().submit(workClass, () -> writer.finishSegment(bytes.duplicate()));
+    }
+}

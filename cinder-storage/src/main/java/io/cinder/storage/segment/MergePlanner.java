@@ -1,0 +1,40 @@
+package io.cinder.storage.segment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/// Divides segments into merges whose memory is bounded.
+///
+/// A merge holds one row group of each input with its decoded strings. Encoded sizes do not bound that, because
+/// strings can compress a thousandfold.
+public final class MergePlanner {
+    /// For the merges of a load. Replicas must divide a file load alike, so this does not depend on the heap.
+    private static final long LOAD_MEMORY_BYTES = 20 << 20;
+
+    private MergePlanner() {}
+
+    /// Opens the segments of one load and tablet, and divides them with [#partitionInputs]. It blocks.
+    public static List<List<Segment>> partitionLoadSegments(List<? extends SegmentSource> sources) {
+        return partitionInputs(sources.stream().map(Segment::open).toList(), segment -> segment, LOAD_MEMORY_BYTES);
+    }
+
+    /// Returns consecutive groups of `inputs`. All but the last have at least two, so repeated merges end with one.
+    public static <T> List<List<T>> partitionInputs(
+            List<T> inputs, Function<? super T, Segment> getSegment, long maxMemoryBytes) {
+        List<List<T>> merges = new ArrayList<>();
+        long memoryBytes = 0;
+        for (T input : inputs) {
+            long inputBytes = getSegment.apply(input).getMaxRowGroupBytes();
+            if (merges.isEmpty()
+                    || (memoryBytes + inputBytes > maxMemoryBytes
+                            && merges.getLast().size() > 1)) {
+                merges.add(new ArrayList<>());
+                memoryBytes = 0;
+            }
+            merges.getLast().add(input);
+            memoryBytes += inputBytes;
+        }
+        return merges;
+    }
+}

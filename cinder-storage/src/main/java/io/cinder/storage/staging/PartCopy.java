@@ -1,0 +1,85 @@
+package io.cinder.storage.staging;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.replica.LocatePendingSegments;
+import io.cinder.protocol.replica.PartId;
+import io.cinder.protocol.replica.ReadSegmentRange;
+import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.repair.PeerClient;
+import io.cinder.storage.repair.SegmentCopier;
+import io.cinder.storage.segment.Segment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// Copies the segments into which another replica has merged a tablet's pieces. It belongs to the event loop.
+final class PartCopy {
+    private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Workers workers;
+    private final PeerClient peers;
+    private final SegmentCopier copier;
+    private final PartId part;
+    private final FileTask.MergedPart merged;
+    private final List<TabletMerge.Output> outputs = new ArrayList<>();
+
+    PartCopy(
+            Environment environment,
+            PeerClient peers,
+            SegmentFileWriter writer,
+            PartId part,
+            FileTask.MergedPart merged) {
+        this.workers = environment.workers();
+        this.peers = peers;
+        this.copier = new SegmentCopier(environment, peers, writer, WorkClass.BULK);
+        this.part = part;
+        this.merged = merged;
+    }
+
+    CompletableFuture<List<TabletMerge.Output>> start() {
+        return peers.callPeer(merged.holder().nodeId(), new LocatePendingSegments(part), LOCATE_TIMEOUT)
+                .thenCompose(this::copySegments)
+                .thenApply(_ -> outputs);
+    }
+
+    private CompletableFuture<?> copySegments(LocatePendingSegments.Response response) {
+        List<LocatePendingSegments.LocatedSegment> segments = response.segments().stream()
+                .sorted(Comparator.comparingInt(LocatePendingSegments.LocatedSegment::segmentIndex))
+                .toList();
+        var manifest = new TabletManifest(
+                part.tabletId(),
+                segments.size(),
+                segments.stream()
+                        .mapToLong(LocatePendingSegments.LocatedSegment::rowCount)
+                        .sum());
+        // Another incarnation may have restarted from a disk with the part of an older revision.
+        if (!response.source().equals(merged.holder()) || !manifest.equals(merged.manifest())) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "Expected %s, but %s holds %s".formatted(merged, response.source(), manifest));
+        }
+        CompletableFuture<?> copied = CompletableFuture.allOf();
+        for (LocatePendingSegments.LocatedSegment segment : segments) {
+            copied = copied.thenCompose(_ -> copySegment(segment)).thenAccept(outputs::add);
+        }
+        return copied;
+    }
+
+    private CompletableFuture<TabletMerge.Output> copySegment(LocatePendingSegments.LocatedSegment segment) {
+        var request =
+                new ReadSegmentRange(merged.holder(), part.tabletId(), part.transactionId(), segment.location(), 0);
+        return copier.copySegment(request)
+                .thenCompose(stored -> workers.submit(WorkClass.BULK, () -> {
+                    Segment.open(stored).verifyChecksums();
+                    return new TabletMerge.Output(stored, segment.rowCount());
+                }));
+    }
+}
