@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.RequestService;
-import io.cinder.coordinator.node.IsolationMonitor;
+import io.cinder.coordinator.node.LeaderRelay;
 import io.cinder.coordinator.publish.PollService;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
@@ -41,7 +41,6 @@ public final class Coordinator {
     private final CoordinatorConfig config;
     private final String name;
     private final CoordinatorMetrics metrics;
-    private final IsolationMonitor isolationMonitor;
     private final PollService polls;
     private ClusterState state;
     private @Nullable ReplicatedLog log;
@@ -60,7 +59,6 @@ public final class Coordinator {
         this.config = config;
         this.name = name;
         this.metrics = new CoordinatorMetrics(registry);
-        this.isolationMonitor = new IsolationMonitor(environment.scheduler(), config.taskInterval());
         this.state = loadState();
         this.polls = new PollService(environment.scheduler(), () -> state.feed());
     }
@@ -90,7 +88,12 @@ public final class Coordinator {
                 _ -> CompletableFuture.completedFuture(getLeaderTerm().listRoutineTasks()));
         rpc.registerHandler(
                 Heartbeat.class,
-                heartbeat -> CompletableFuture.completedFuture(getLeaderTerm().recordHeartbeat(heartbeat)));
+                heartbeat -> CompletableFuture.completedFuture(getLeaderTerm().recordHeartbeat(heartbeat, null)));
+        rpc.registerHandler(
+                LeaderRelay.RelayedHeartbeat.class,
+                relayed -> CompletableFuture.completedFuture(
+                        getLeaderTerm().recordHeartbeat(relayed.heartbeat(), relayed.relay())));
+        rpc.registerRelay(new LeaderRelay(environment.scheduler(), rpc, replicatedLog)::relayRequest);
         rpc.registerHandler(
                 GetClusterStatus.class,
                 _ -> replicatedLog
@@ -154,8 +157,8 @@ public final class Coordinator {
                 leaderTerm = null;
             }
             if (leader) {
-                leaderTerm = new LeaderTerm(
-                        environment, rpc, config, requireNonNull(log, "start was not called"), state, isolationMonitor);
+                leaderTerm =
+                        new LeaderTerm(environment, rpc, config, requireNonNull(log, "start was not called"), state);
                 leaderTerm.startTasks();
             }
         }

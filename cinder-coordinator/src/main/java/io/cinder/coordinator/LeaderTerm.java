@@ -28,8 +28,10 @@ import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transport.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +44,6 @@ final class LeaderTerm {
     private final Environment environment;
     private final Rpc rpc;
     private final CoordinatorConfig config;
-    private final ReplicatedLog log;
     private final ClusterState state;
     private final IsolationMonitor isolationMonitor;
     private final CommandBatcher batcher;
@@ -53,19 +54,12 @@ final class LeaderTerm {
     private final TaskAssigner routineTasks;
     private boolean ended;
 
-    LeaderTerm(
-            Environment environment,
-            Rpc rpc,
-            CoordinatorConfig config,
-            ReplicatedLog log,
-            ClusterState state,
-            IsolationMonitor isolationMonitor) {
+    LeaderTerm(Environment environment, Rpc rpc, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
         this.environment = environment;
         this.rpc = rpc;
         this.config = config;
-        this.log = log;
         this.state = state;
-        this.isolationMonitor = isolationMonitor;
+        this.isolationMonitor = new IsolationMonitor(log);
         this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningTransactions);
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
@@ -82,7 +76,6 @@ final class LeaderTerm {
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
-                isolationMonitor.startTerm(log),
                 state.reaper(),
                 transactionReporter,
                 preparedParts,
@@ -125,9 +118,9 @@ final class LeaderTerm {
         return reservations;
     }
 
-    Heartbeat.Response recordHeartbeat(Heartbeat heartbeat) {
+    Heartbeat.Response recordHeartbeat(Heartbeat heartbeat, @Nullable Address relay) {
         boolean needsAllGaps = heartbeats.recordHeartbeat(heartbeat, batcher.getLogTimeMillis());
-        isolationMonitor.recordHeartbeat();
+        isolationMonitor.recordHeartbeat(relay, batcher.getLogTimeMillis());
         return new Heartbeat.Response(
                 needsAllGaps,
                 Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()));

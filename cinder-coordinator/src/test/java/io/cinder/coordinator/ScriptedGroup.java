@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,7 +44,7 @@ final class ScriptedGroup {
     }
 
     final List<Member> members = new ArrayList<>();
-    int requestedTransferCount;
+
     private int leaderIndex;
     private long lastIndex;
 
@@ -127,9 +128,13 @@ final class ScriptedGroup {
         }
 
         @Override
-        public CompletableFuture<Void> transferLeadership() {
-            requestedTransferCount++;
-            return CompletableFuture.allOf();
+        public void transferLeadership(Address successor) {
+            electLeader(getAddresses().indexOf(successor));
+        }
+
+        @Override
+        public Optional<Address> findLeaderAddress() {
+            return Optional.of(getLeader().process().getAddress());
         }
     }
 }

@@ -20,6 +20,7 @@ public final class SimulatedDisk {
     private long usedBytes;
     private double errorProbability;
     private long syncCount;
+    private Runnable syncListener = () -> {};
     private int operationsUntilCrash;
     private @Nullable Runnable crash;
 
@@ -136,6 +137,11 @@ public final class SimulatedDisk {
     void beginSync(int mountGeneration) throws IOException {
         beginChange(mountGeneration);
         syncCount++;
+        syncListener.run();
+    }
+
+    void setSyncListener(Runnable listener) {
+        syncListener = listener;
     }
 
     /// Accounts for a change of file size, which may be negative.

@@ -81,6 +81,18 @@ public final class SimulatedProcess {
         run.workers().stallTasks(workClasses);
     }
 
+    /// Makes each sync of the disk block its thread for `delay`.
+    public void setSyncDelay(Duration delay) {
+        disk.setSyncListener(() -> blockCurrentThread(delay));
+    }
+
+    /// Makes the running task of this process, or else its event loop, take `duration` longer.
+    public void blockCurrentThread(Duration duration) {
+        if (duration.isPositive()) {
+            run.workers().blockCurrentThread(duration.toNanos());
+        }
+    }
+
     public void resumeWorkers() {
         run.workers().resumeTasks();
     }

@@ -12,6 +12,7 @@ final class SimulatedScheduler implements Scheduler {
     private final String processName;
     private final long originNanos;
     private final List<Simulation.Event> deferredEvents = new ArrayList<>();
+    private long blockedUntilNanos;
     private boolean paused;
     private boolean stopped;
 
@@ -33,7 +34,7 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public long getNanoTime() {
-        return originNanos + simulation.getNanoTime();
+        return originNanos + simulation.getNanoTime() + getBlockedNanos();
     }
 
     @Override
@@ -42,15 +43,36 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     Cancellable scheduleNanos(long delayNanos, Runnable task) {
-        return simulation.scheduleEvent(this, delayNanos, task);
+        return simulation.scheduleEvent(this, getBlockedNanos() + delayNanos, task);
     }
 
-    /// Returns whether `event` may run now. A paused process keeps it until it resumes.
+    /// Makes the current task take `durationNanos` longer. Its clock advances, and all other events wait.
+    void blockFor(long durationNanos) {
+        blockedUntilNanos = simulation.getNanoTime() + getBlockedNanos() + durationNanos;
+        runWhenUnblocked(this::requeueEvents);
+    }
+
+    /// Runs `action` at the time that the current task has reached, unless the process ends first.
+    void runWhenUnblocked(Runnable action) {
+        simulation.scheduleEvent(null, getBlockedNanos(), () -> {
+            if (!stopped) {
+                action.run();
+            }
+        });
+    }
+
+    /// Returns the time until the event loop is free.
+    long getBlockedNanos() {
+        return Math.max(0, blockedUntilNanos - simulation.getNanoTime());
+    }
+
+    /// Returns whether `event` may run now. A paused or blocked process keeps it for later.
     boolean admitEvent(Simulation.Event event) {
-        if (paused) {
+        boolean deferred = paused || getBlockedNanos() > 0;
+        if (deferred) {
             deferredEvents.add(event);
         }
-        return !paused && !stopped;
+        return !deferred && !stopped;
     }
 
     void pause() {
@@ -59,8 +81,7 @@ final class SimulatedScheduler implements Scheduler {
 
     void resume() {
         paused = false;
-        simulation.requeueEvents(deferredEvents);
-        deferredEvents.clear();
+        requeueEvents();
     }
 
     void stop() {
@@ -75,5 +96,10 @@ final class SimulatedScheduler implements Scheduler {
 
     boolean isStopped() {
         return stopped;
+    }
+
+    private void requeueEvents() {
+        simulation.requeueEvents(deferredEvents);
+        deferredEvents.clear();
     }
 }

@@ -50,7 +50,12 @@ final class SimulatedTransport implements Transport {
             part.get(part.position(), bytes, offset, part.remaining());
             offset += part.remaining();
         }
-        network.sendFrame(new Frame(address, destination, trafficClass, bytes));
+        var frame = new Frame(address, destination, trafficClass, bytes);
+        if (scheduler.getBlockedNanos() == 0) {
+            network.sendFrame(frame);
+        } else {
+            scheduler.runWhenUnblocked(() -> network.sendFrame(frame));
+        }
     }
 
     void receiveFrame(Frame frame) {

@@ -18,6 +18,8 @@ final class SimulatedWorkers implements Workers {
     private final LongSupplier delayNanos;
     private final List<Runnable> stalledTasks = new ArrayList<>();
     private Set<WorkClass> stalledClasses = Set.of();
+    private boolean runningTask;
+    private long blockedNanos;
 
     SimulatedWorkers(SimulatedScheduler scheduler, LongSupplier delayNanos) {
         this.scheduler = scheduler;
@@ -44,6 +46,15 @@ final class SimulatedWorkers implements Workers {
         stalledClasses = workClasses;
     }
 
+    /// Delays the result of the running worker task, or else blocks the event loop.
+    void blockCurrentThread(long durationNanos) {
+        if (runningTask) {
+            blockedNanos += durationNanos;
+        } else {
+            scheduler.blockFor(durationNanos);
+        }
+    }
+
     void resumeTasks() {
         stalledClasses = Set.of();
         stalledTasks.forEach(Runnable::run);
@@ -52,12 +63,17 @@ final class SimulatedWorkers implements Workers {
 
     private <T extends @Nullable Object> void scheduleTask(Callable<T> task, CompletableFuture<T> result) {
         scheduler.scheduleNanos(delayNanos.getAsLong(), () -> {
+            runningTask = true;
+            blockedNanos = 0;
+            Runnable completion;
             try {
                 T value = task.call();
-                scheduler.scheduleNanos(delayNanos.getAsLong(), () -> result.complete(value));
+                completion = () -> result.complete(value);
             } catch (Exception failure) {
-                scheduler.scheduleNanos(delayNanos.getAsLong(), () -> result.completeExceptionally(failure));
+                completion = () -> result.completeExceptionally(failure);
             }
+            runningTask = false;
+            scheduler.scheduleNanos(blockedNanos + delayNanos.getAsLong(), completion);
         });
     }
 }

@@ -18,6 +18,7 @@ import io.microraft.impl.state.FollowerState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// Lists, adds and drops members, and transfers leadership, on a session that leads. Confined to the event loop.
@@ -105,9 +106,10 @@ final class MembershipService {
         previousCommitIndex = node.state().commitIndex();
     }
 
-    /// Asks the most up-to-date follower to take over. Completes normally also if there is none, or it fails.
-    CompletableFuture<Empty> transferLeadership() {
+    /// Asks the most up-to-date eligible follower to take over. Completes normally also if there is none, or it fails.
+    CompletableFuture<Empty> transferLeadership(Predicate<GroupMember> isEligible) {
         return streamVotersExcept(session.getLocalMember())
+                .filter(isEligible)
                 .filter(this::isResponsive)
                 .max(Comparator.comparingLong(member -> describeMember(member).logIndex()))
                 .map(successor -> session.trackCall(node.transferLeadership(successor), ErrorCode.NOT_LEADER)
@@ -156,7 +158,7 @@ final class MembershipService {
             return changeMember(member, MembershipChangeMode.REMOVE_MEMBER);
         }
         // A member must never store its own removal: MicroRaft would still count its vote for itself.
-        return transferLeadership().thenApply(_ -> {
+        return transferLeadership(_ -> true).thenApply(_ -> {
             throw new CinderException(
                     ErrorCode.NOT_LEADER, "Another leader must drop coordinator '%s'".formatted(member.name()));
         });

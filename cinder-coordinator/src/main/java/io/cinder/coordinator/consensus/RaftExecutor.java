@@ -10,6 +10,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Empty;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,10 +28,13 @@ import org.jspecify.annotations.Nullable;
 /// it goes through [#callGuarded], after whose first failure the node can no longer store, apply or send anything.
 final class RaftExecutor implements RaftNodeExecutor {
     interface Listener {
-        /// Returns whether the node may act on a missing leader.
-        boolean isElectionAllowed();
+        /// Returns whether MicroRaft's heartbeat task may run, which acts on a missing leader or quorum.
+        boolean onHeartbeatDue();
 
-        void onTaskFinished();
+        /// Returns how long to wait for votes.
+        Duration onCandidacy(Duration initialTimeout);
+
+        void onTaskFinished(long durationNanos);
 
         /// Called once, between tasks.
         void onDiskFailure(CinderException failure);
@@ -66,8 +70,9 @@ final class RaftExecutor implements RaftNodeExecutor {
         running = true;
         try {
             while (!stopped && !tasks.isEmpty()) {
+                long startNanos = scheduler.getNanoTime();
                 tasks.remove().run();
-                listener.onTaskFinished();
+                listener.onTaskFinished(scheduler.getNanoTime() - startNanos);
             }
         } catch (RuntimeException | Error failure) {
             reportFailure(failure);
@@ -85,9 +90,14 @@ final class RaftExecutor implements RaftNodeExecutor {
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        schedule(RaftTiming.toRealDuration(delay, unit), () -> {
-            // A node whose outdated log lists it as the only voter would elect itself without any message.
-            if (task instanceof HeartbeatTask && !listener.isElectionAllowed()) {
+        Duration realDelay = RaftTiming.toRealDuration(delay, unit);
+        if (task instanceof LeaderElectionTimeoutTask) {
+            // The timeout depends on the duration of the current task, which synced the new term.
+            execute(() -> schedule(listener.onCandidacy(realDelay), task));
+            return;
+        }
+        schedule(realDelay, () -> {
+            if (task instanceof HeartbeatTask && !listener.onHeartbeatDue()) {
                 schedule(task, delay, unit);
             } else {
                 task.run();

@@ -9,6 +9,7 @@ import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transport.Address;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,14 +62,23 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     /// Prepares for the end of the process: a leader transfers its leadership, which saves the heartbeat timeout.
     public CompletableFuture<Void> stop() {
-        return transferLeadership();
+        return isLeader()
+                ? CompletableFuture.allOf(lifecycle.getMembership().transferLeadership(_ -> true))
+                : CompletableFuture.allOf();
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
-        return isLeader()
-                ? CompletableFuture.allOf(lifecycle.getMembership().transferLeadership())
-                : CompletableFuture.allOf();
+    public void transferLeadership(Address successor) {
+        if (isLeader()) {
+            var _ = lifecycle
+                    .getMembership()
+                    .transferLeadership(member -> member.address().equals(successor));
+        }
+    }
+
+    @Override
+    public Optional<Address> findLeaderAddress() {
+        return lifecycle.findSession().flatMap(RaftSession::findLeader).map(GroupMember::address);
     }
 
     /// Returns why this member does not take part in the group at present.
@@ -80,7 +90,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         if (!session.get().isElectionAllowed()) {
             return Optional.of("Catching up with the other coordinators");
         }
-        return session.get().isLeaderKnown() ? Optional.empty() : Optional.of("No leader is known");
+        return session.get().findLeader().isPresent() ? Optional.empty() : Optional.of("No leader is known");
     }
 
     /// Completes if this member can never join, as with the disk of another member or cluster.

@@ -19,6 +19,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
 /// One MicroRaft node of an admitted member. Confined to the event loop.
 final class RaftSession implements RaftExecutor.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(RaftSession.class);
+    private static final RaftEnvelope.Vote GRANTED_VOTE =
+            new RaftEnvelope.Vote(/* preVote= */ false, /* granted= */ true);
 
     /// Receives the events that end a session.
     interface Listener {
@@ -46,6 +49,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final Listener listener;
     private final long storeGeneration;
     private final RaftTiming timing;
+    private final FailureDetector detector;
     private final RaftExecutor executor;
     private final StateMachineAdapter stateMachine;
     private final RaftNodeImpl node;
@@ -55,6 +59,9 @@ final class RaftSession implements RaftExecutor.Listener {
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     private LogPosition minimumPosition;
     private int loggedTerm;
+
+    /// When this member last answered a leader or supported a candidate, on the clock of [RaftTiming].
+    private long lastContactMillis;
 
     RaftSession(
             MemberContext context,
@@ -69,6 +76,7 @@ final class RaftSession implements RaftExecutor.Listener {
         this.listener = listener;
         this.storeGeneration = context.environment().random().nextLong();
         this.timing = new RaftTiming(context.getScheduler());
+        this.detector = new FailureDetector(context.getScheduler(), context.config());
         this.executor = new RaftExecutor(context.getScheduler(), this);
         this.notifications = new NotificationDelayer(context.getScheduler(), context.rpc()::send);
         this.stateMachine = new StateMachineAdapter(
@@ -135,7 +143,10 @@ final class RaftSession implements RaftExecutor.Listener {
 
     void receiveEnvelope(RaftEnvelope envelope) {
         if (isAllowed(envelope.payload())) {
-            executor.execute(() -> receiver.receiveEnvelope(envelope));
+            executor.execute(() -> {
+                avoidSplitVote(envelope);
+                receiver.receiveEnvelope(envelope);
+            });
         }
     }
 
@@ -154,8 +165,8 @@ final class RaftSession implements RaftExecutor.Listener {
         return stateMachine.isLeader();
     }
 
-    boolean isLeaderKnown() {
-        return node.getLeaderEndpoint() != null;
+    Optional<GroupMember> findLeader() {
+        return Optional.ofNullable((GroupMember) node.getLeaderEndpoint());
     }
 
     GroupMember getLocalMember() {
@@ -175,13 +186,38 @@ final class RaftSession implements RaftExecutor.Listener {
         return storeGeneration;
     }
 
-    @Override
-    public boolean isElectionAllowed() {
+    boolean isElectionAllowed() {
         return !storage.getLastPosition().isBefore(minimumPosition);
     }
 
     @Override
-    public void onTaskFinished() {
+    public boolean onHeartbeatDue() {
+        RaftState state = node.state();
+        if (state.role() != RaftRole.LEADER) {
+            // A node whose outdated log lists it as the only voter would elect itself without any message.
+            return isElectionAllowed()
+                    && (lastContactMillis == 0
+                            || detector.isLeaderOverdue(
+                                    timing.getAgeNanos(lastContactMillis),
+                                    storage.getLastPosition().index() - state.lastApplied()));
+        }
+        long quorumMillis =
+                state.leaderState().quorumResponseTimestamp(state.logReplicationQuorumSize(), timing.millis());
+        if (FailureDetector.isQuorumOverdue(timing.getAgeNanos(quorumMillis))) {
+            return true;
+        }
+        node.broadcastAppendEntriesRequest();
+        return false;
+    }
+
+    @Override
+    public Duration onCandidacy(Duration initialTimeout) {
+        return detector.startCandidacy(initialTimeout);
+    }
+
+    @Override
+    public void onTaskFinished(long durationNanos) {
+        detector.recordTask(durationNanos, node.getLeaderEndpoint() != null);
         if (node.getLeaderEndpoint() != null && node.state().term() != loggedTerm) {
             loggedTerm = node.state().term();
             LOG.info("The leader of term={} is {}", loggedTerm, node.getLeaderEndpoint());
@@ -192,6 +228,19 @@ final class RaftSession implements RaftExecutor.Listener {
     @Override
     public void onDiskFailure(CinderException failure) {
         listener.onDiskFailure(failure);
+    }
+
+    /// Of two members that ask for pre-votes at once, only one continues. A split vote costs each of them several
+    /// syncs.
+    private void avoidSplitVote(RaftEnvelope envelope) {
+        if (envelope.payload() instanceof RaftEnvelope.RequestVote request
+                && request.preVote()
+                && node.state().preCandidateState() != null
+                && request.last().equals(storage.getLastPosition())
+                && envelope.sender().name().compareTo(localMember.name()) < 0) {
+            node.toFollower(node.state().term());
+            lastContactMillis = timing.millis();
+        }
     }
 
     private boolean isAllowed(RaftEnvelope.Payload payload) {
@@ -250,6 +299,9 @@ final class RaftSession implements RaftExecutor.Listener {
             if (payload instanceof RaftEnvelope.AppendSuccess) {
                 // A former leader can acknowledge entries that it appended itself and has not synced yet.
                 executor.runGuarded(storage::syncChanges);
+            }
+            if (endpoint.equals(node.state().leader()) || payload.equals(GRANTED_VOTE)) {
+                lastContactMillis = timing.millis();
             }
             var target = (GroupMember) endpoint;
             var envelope = new RaftEnvelope(

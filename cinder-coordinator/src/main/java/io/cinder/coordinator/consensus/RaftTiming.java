@@ -69,7 +69,12 @@ final class RaftTiming extends Clock {
 
     /// Returns whether `timestampMillis`, from this clock, is within the heartbeat timeout.
     boolean isRecent(long timestampMillis) {
-        return millis() - timestampMillis < HEARTBEAT_TIMEOUT.toMillis() * SPEED_FACTOR;
+        return getAgeNanos(timestampMillis) < HEARTBEAT_TIMEOUT.toNanos();
+    }
+
+    /// Returns the real time since `timestampMillis`, from this clock, without the stalls of this process.
+    long getAgeNanos(long timestampMillis) {
+        return TimeUnit.MILLISECONDS.toNanos(millis() - timestampMillis) / SPEED_FACTOR;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.protocol.transport.Address;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// One member's handle on the coordinator group. All calls and completions are on the event loop.
@@ -13,6 +15,9 @@ public interface ReplicatedLog {
     /// applied every entry committed before the call. Fails with `NOT_LEADER`.
     CompletableFuture<Void> confirmLeadership();
 
-    /// If this member leads, tries to make a responsive peer the leader. Completes when that attempt has ended.
-    CompletableFuture<Void> transferLeadership();
+    /// If this member leads, tries to make the voter at `successor` the leader.
+    void transferLeadership(Address successor);
+
+    /// Returns the member that leads, as far as this one knows.
+    Optional<Address> findLeaderAddress();
 }

@@ -21,6 +21,7 @@ final class HashChain implements StateMachine {
     private final KeyValueStore store;
     private final List<State> history;
     private State state;
+    private Runnable applyListener = () -> {};
 
     /// @param history the state after each entry, shared by all members
     HashChain(KeyValueStore store, List<State> history) {
@@ -31,6 +32,7 @@ final class HashChain implements StateMachine {
 
     @Override
     public Object applyEntry(long logIndex, byte[] entry) {
+        applyListener.run();
         long value = ByteBuffer.wrap(entry).getLong();
         long clusterId = state.entryCount() == 0 ? value : state.clusterId();
         storeState(new State(logIndex, state.entryCount() + 1, 31 * state.hash() + value, clusterId, state.epoch()));
@@ -40,6 +42,10 @@ final class HashChain implements StateMachine {
         State expected = history.get(state.entryCount() - 1);
         checkState(expected.equals(state), "Safety violation: one member reached %s, and another %s", expected, state);
         return state;
+    }
+
+    void setApplyListener(Runnable listener) {
+        applyListener = listener;
     }
 
     long getAppliedIndex() {

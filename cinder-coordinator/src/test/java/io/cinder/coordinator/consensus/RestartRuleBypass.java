@@ -19,6 +19,16 @@ record RestartRuleBypass(Rpc delegate) implements Rpc {
     }
 
     @Override
+    public <R> CompletableFuture<R> callRelay(Address relay, Request<R> request, Duration timeout) {
+        return delegate.callRelay(relay, request, timeout);
+    }
+
+    @Override
+    public void registerRelay(Function<Request<?>, CompletableFuture<?>> relay) {
+        delegate.registerRelay(relay);
+    }
+
+    @Override
     public Address getLocalAddress() {
         return delegate.getLocalAddress();
     }

@@ -18,6 +18,7 @@ import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,6 +147,7 @@ final class SimulatedGroup {
         GroupSettings settings;
         RaftReplicatedLog log;
         private HashChain stateMachine;
+        private PrometheusRegistry registry;
 
         private Member(SimulatedProcess process) {
             this.process = process;
@@ -155,6 +157,7 @@ final class SimulatedGroup {
             process.restart();
             var store = new InMemoryStore(process.getEnvironment().disk());
             stateMachine = new HashChain(store, history);
+            registry = new PrometheusRegistry();
             log = new RaftReplicatedLog(
                     process.getEnvironment(),
                     rpcDecorator.apply(process.getRpc()),
@@ -162,11 +165,22 @@ final class SimulatedGroup {
                     stateMachine,
                     settings,
                     CONFIG,
-                    new PrometheusRegistry());
+                    registry);
             log.start();
             process.getRpc()
                     .registerHandler(
                             ProbeLeader.class, _ -> log.confirmLeadership().thenApply(_ -> Empty.INSTANCE));
+        }
+
+        /// Lasts until the next restart.
+        void setApplyDelay(Duration delay) {
+            stateMachine.setApplyListener(() -> process.blockCurrentThread(delay));
+        }
+
+        long readTerm() {
+            var gauge =
+                    (GaugeSnapshot) registry.scrape("cinder_raft_term"::equals).get(0);
+            return (long) gauge.getDataPoints().getFirst().getValue();
         }
 
         void restartWithEmptyDisk() {

@@ -10,7 +10,6 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// A slow or refused request is not repeated blindly. One round of small probes goes to all coordinators on behalf
 /// of all waiting requests, which are sent again only when a confirmed leader answers. So the traffic during an
 /// election does not depend on the number of requests, and a paused leader holds none beyond the election.
+///
+/// While no leader answers, the coordinators are also asked to relay a probe. If only that succeeds, requests go
+/// through that coordinator until a leader answers directly again.
 public final class RetryingCoordinatorClient implements CoordinatorClient {
     /// Well above a commit's latency, and small beside an election.
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
@@ -31,6 +33,10 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
     /// The coordinators' heartbeat timeout. No other member can have replaced a leader that answered more recently.
     private static final Duration MIN_FAILOVER_TIME = Duration.ofMillis(600);
+
+    /// Between probes for another kind of route than the current one: relayed if it is direct, and direct if it is
+    /// relayed.
+    private static final Duration ALTERNATIVE_PROBE_INTERVAL = Duration.ofMillis(500);
 
     /// When a request that the same leader has not answered counts as lost. It doubles with each attempt.
     private static final Duration INITIAL_RESEND_DELAY = Duration.ofMillis(500);
@@ -42,18 +48,21 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     private static final Set<ErrorCode> RETRIED_CODES =
             EnumSet.of(ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.TIMEOUT);
 
+    /// @param relayed whether the coordinator at `address` passes requests on to the leader
+    private record LeaderRoute(Address address, boolean relayed) {}
+
     private final Scheduler scheduler;
     private final Rpc rpc;
     private final CoordinatorDirectory directory;
     private final Set<PendingCall<?>> pendingCalls = new LinkedHashSet<>();
-    private @Nullable Address leaderAddress;
+    private @Nullable LeaderRoute leaderRoute;
     private boolean checkScheduled;
     private long nextProbeNanos;
     private long nextLeaderProbeNanos;
+    private long nextAlternativeProbeNanos;
     private long lastAnswerNanos;
     private long peakLatencyNanos;
-    private long lastProbeRound;
-    private long lastAnsweredProbeRound;
+    private long lastAnsweredProbeNanos;
 
     public RetryingCoordinatorClient(Environment environment, Rpc rpc, List<Address> coordinatorAddresses) {
         checkArgument(!coordinatorAddresses.isEmpty(), "coordinatorAddresses is empty");
@@ -62,7 +71,9 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.directory = new CoordinatorDirectory(scheduler, rpc, coordinatorAddresses);
         this.nextProbeNanos = scheduler.getNanoTime();
         this.nextLeaderProbeNanos = nextProbeNanos;
+        this.nextAlternativeProbeNanos = nextProbeNanos;
         this.lastAnswerNanos = nextProbeNanos;
+        this.lastAnsweredProbeNanos = nextProbeNanos;
     }
 
     @Override
@@ -70,10 +81,13 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         var call = new PendingCall<>(request, timeout);
         pendingCalls.add(call);
         scheduleCheck();
-        if (leaderAddress == null) {
+        if (leaderRoute == null) {
             probeCoordinators();
         } else {
-            call.sendTo(leaderAddress);
+            call.sendTo(leaderRoute);
+        }
+        if (leaderRoute != null && leaderRoute.relayed() && !isLeaderSilent()) {
+            probeAlternatives(/* relayed= */ false);
         }
         directory.refreshAddresses(CoordinatorDirectory.IDLE_REFRESH_INTERVAL);
         return call.result;
@@ -100,44 +114,69 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         scheduleCheck();
     }
 
+    /// Slow coordinators would become slower if all nodes probed them in every round. The leader's answer matters only
+    /// for a resend, and those of the others only if the leader is silent.
     private void probeCoordinators() {
         long nowNanos = scheduler.getNanoTime();
         if (nowNanos - nextProbeNanos < 0) {
             return;
         }
         nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos() / 2;
-        long round = ++lastProbeRound;
-        for (Address address : chooseProbeAddresses(nowNanos)) {
-            // A failed probe only means that this member does not lead.
-            Futures.addCallback(
-                    rpc.call(address, new ProbeLeader(), PROBE_TIMEOUT),
-                    scheduler,
-                    _ -> onLeaderConfirmed(address, round),
-                    _ -> {});
-        }
-    }
-
-    /// Slow coordinators would become slower if all nodes probed them in every round. The leader's answer matters only
-    /// for a resend, and those of the others only if the leader is silent.
-    private List<Address> chooseProbeAddresses(long nowNanos) {
-        Address leader = leaderAddress;
-        List<Address> addresses = new ArrayList<>();
-        if (leader == null || nowNanos - lastAnswerNanos >= MIN_FAILOVER_TIME.toNanos()) {
-            directory.refreshAddresses(CoordinatorDirectory.URGENT_REFRESH_INTERVAL);
-            addresses.addAll(directory.getAddresses());
-            addresses.remove(leader);
-        }
-        if (leader != null
+        LeaderRoute current = leaderRoute;
+        if (current != null
                 && nowNanos - nextLeaderProbeNanos >= 0
-                && pendingCalls.stream().anyMatch(call -> call.needsAttemptAt(leader))) {
+                && pendingCalls.stream().anyMatch(call -> call.needsAttemptAt(current))) {
             nextLeaderProbeNanos = nowNanos + INITIAL_RESEND_DELAY.toNanos();
-            addresses.add(leader);
+            sendProbe(current);
         }
-        return addresses;
+        if (current == null || isLeaderSilent()) {
+            directory.refreshAddresses(CoordinatorDirectory.URGENT_REFRESH_INTERVAL);
+            probeOtherRoutes(/* relayed= */ false);
+        }
+        if (isLeaderSilent()) {
+            probeAlternatives(/* relayed= */ true);
+        }
     }
 
-    private void recordAnswer(Address address, long sendNanos) {
-        if (address.equals(leaderAddress)) {
+    private boolean isLeaderSilent() {
+        return scheduler.getNanoTime() - lastAnswerNanos >= MIN_FAILOVER_TIME.toNanos();
+    }
+
+    private void probeAlternatives(boolean relayed) {
+        long nowNanos = scheduler.getNanoTime();
+        if (nowNanos - nextAlternativeProbeNanos >= 0) {
+            nextAlternativeProbeNanos = nowNanos + ALTERNATIVE_PROBE_INTERVAL.toNanos();
+            probeOtherRoutes(relayed);
+        }
+    }
+
+    private void probeOtherRoutes(boolean relayed) {
+        directory.getAddresses().stream()
+                .map(address -> new LeaderRoute(address, relayed))
+                .filter(route -> !route.equals(leaderRoute))
+                .forEach(this::sendProbe);
+    }
+
+    private void sendProbe(LeaderRoute route) {
+        long sendNanos = scheduler.getNanoTime();
+        // A failed probe only means that this route reaches no leader.
+        Futures.addCallback(
+                sendRequest(route, new ProbeLeader(), PROBE_TIMEOUT),
+                scheduler,
+                _ -> onLeaderConfirmed(route, sendNanos),
+                _ -> {});
+    }
+
+    private <R> CompletableFuture<R> sendRequest(LeaderRoute route, LeaderRequest<R> request, Duration timeout) {
+        return route.relayed()
+                ? rpc.callRelay(route.address(), request, timeout)
+                : rpc.call(route.address(), request, timeout);
+    }
+
+    private void recordAnswer(LeaderRoute route, PendingCall<?> call, long sendNanos) {
+        // A replaced leader that is cut off from its peers still answers heartbeats.
+        if (route.equals(leaderRoute)
+                && (call.needsQuorum() || pendingCalls.stream().noneMatch(PendingCall::needsQuorum))) {
             lastAnswerNanos = scheduler.getNanoTime();
             peakLatencyNanos = Math.max(lastAnswerNanos - sendNanos, (long) (PEAK_LATENCY_DECAY * peakLatencyNanos));
         }
@@ -152,17 +191,18 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                 initialNanos << MAX_RESEND_DOUBLINGS);
     }
 
-    private void onLeaderConfirmed(Address address, long round) {
-        if (round < lastAnsweredProbeRound) {
+    private void onLeaderConfirmed(LeaderRoute route, long probeNanos) {
+        boolean needlessRelay = route.relayed() && !route.equals(leaderRoute) && lastAnswerNanos - probeNanos > 0;
+        if (needlessRelay || probeNanos - lastAnsweredProbeNanos < 0) {
             return;
         }
-        lastAnsweredProbeRound = round;
-        leaderAddress = address;
+        lastAnsweredProbeNanos = probeNanos;
+        leaderRoute = route;
         lastAnswerNanos = scheduler.getNanoTime();
         for (PendingCall<?> call : List.copyOf(pendingCalls)) {
             call.failIfExpired();
-            if (call.needsAttemptAt(address)) {
-                call.sendTo(address);
+            if (call.needsAttemptAt(route)) {
+                call.sendTo(route);
             }
         }
     }
@@ -178,39 +218,43 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         private String lastFailure = "no leader answered";
 
         /// The destination of the newest attempt, or null if that has failed.
-        private @Nullable Address destination;
+        private @Nullable LeaderRoute destination;
 
         PendingCall(LeaderRequest<R> request, Duration timeout) {
             this.request = request;
             this.timeout = timeout;
         }
 
+        boolean needsQuorum() {
+            return request instanceof Command || request instanceof LinearizableRead;
+        }
+
         boolean isStalled() {
             return destination == null || scheduler.getNanoTime() - attemptNanos >= PROBE_INTERVAL.toNanos();
         }
 
-        boolean needsAttemptAt(Address leader) {
+        boolean needsAttemptAt(LeaderRoute route) {
             long delayNanos = getResendDelayNanos(attemptCount);
             return !result.isDone()
-                    && (!leader.equals(destination) || scheduler.getNanoTime() - attemptNanos >= delayNanos);
+                    && (!route.equals(destination) || scheduler.getNanoTime() - attemptNanos >= delayNanos);
         }
 
-        void sendTo(Address address) {
+        void sendTo(LeaderRoute route) {
             int attemptNumber = ++attemptCount;
-            destination = address;
+            destination = route;
             long sendNanos = scheduler.getNanoTime();
             attemptNanos = sendNanos;
             Futures.addCallback(
-                    rpc.call(address, request, timeout.minusNanos(attemptNanos - startNanos)),
+                    sendRequest(route, request, timeout.minusNanos(attemptNanos - startNanos)),
                     scheduler,
                     response -> {
-                        recordAnswer(address, sendNanos);
+                        recordAnswer(route, this, sendNanos);
                         pendingCalls.remove(this);
                         result.complete(response);
                     },
                     failure -> {
                         if (attemptNumber == attemptCount && !result.isDone()) {
-                            onAttemptFailed(address, failure);
+                            onAttemptFailed(route, failure);
                         }
                     });
         }
@@ -224,15 +268,15 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
             }
         }
 
-        private void onAttemptFailed(Address address, CinderException failure) {
+        private void onAttemptFailed(LeaderRoute route, CinderException failure) {
             if (!RETRIED_CODES.contains(failure.getCode())) {
                 failCall(failure);
                 return;
             }
             destination = null;
             lastFailure = failure.getMessage();
-            if (failure.getCode() != ErrorCode.TIMEOUT && address.equals(leaderAddress)) {
-                leaderAddress = null;
+            if (failure.getCode() != ErrorCode.TIMEOUT && route.equals(leaderRoute)) {
+                leaderRoute = null;
             }
             probeCoordinators();
             failIfExpired();

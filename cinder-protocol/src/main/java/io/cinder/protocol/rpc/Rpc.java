@@ -16,6 +16,12 @@ public interface Rpc {
     /// handler may or may not have run.
     <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout);
 
+    /// Acts like [#call], but `relay` passes `request` to the function that it gave to [#registerRelay].
+    <R> CompletableFuture<R> callRelay(Address relay, Request<R> request, Duration timeout);
+
+    /// Registers the function that answers [#callRelay], for the request types that have a handler here.
+    void registerRelay(Function<Request<?>, CompletableFuture<?>> relay);
+
     /// Sends a message that has no response, and may be lost.
     void send(Address destination, Message message);
 

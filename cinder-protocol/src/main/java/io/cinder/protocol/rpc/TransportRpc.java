@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class TransportRpc implements Rpc {
     private static final byte REQUEST = 1;
     private static final byte RESPONSE = 2;
     private static final byte FAILURE = 3;
+    private static final byte RELAY_REQUEST = 4;
 
     record Failure(ErrorCode code, String message) {}
 
@@ -55,6 +57,7 @@ public final class TransportRpc implements Rpc {
     private final Map<Integer, Handler> handlers = new HashMap<>();
     private final Map<Integer, Receiver> receivers = new HashMap<>();
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+    private @Nullable Function<Request<?>, CompletableFuture<?>> relay;
     private long nextCallId;
 
     /// Becomes the listener of `transport`.
@@ -72,8 +75,22 @@ public final class TransportRpc implements Rpc {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // The handler and the response codec of a Request<R> both produce an R.
     public <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout) {
+        return startCall(REQUEST, destination, request, timeout);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callRelay(Address relay, Request<R> request, Duration timeout) {
+        return startCall(RELAY_REQUEST, relay, request, timeout);
+    }
+
+    @Override
+    public void registerRelay(Function<Request<?>, CompletableFuture<?>> relay) {
+        this.relay = relay;
+    }
+
+    @SuppressWarnings("unchecked") // The handler and the response codec of a Request<R> both produce an R.
+    private <R> CompletableFuture<R> startCall(byte kind, Address destination, Request<R> request, Duration timeout) {
         long callId = nextCallId++;
         var route = new Route(destination, request.getTrafficClass());
         Class<?> requestClass = request.getClass();
@@ -90,13 +107,13 @@ public final class TransportRpc implements Rpc {
         pendingCalls.put(callId, new PendingCall(route, type, result, timer));
         if (destination.equals(getLocalAddress())) {
             scheduler.execute(() -> Futures.addCallback(
-                    invokeHandler(type.typeId(), _ -> request),
+                    invokeHandler(kind, type.typeId(), _ -> request),
                     scheduler,
                     response -> completeCall(callId, response),
                     failure -> failCall(callId, failure)));
         } else {
             try {
-                sendFrame(route, REQUEST, type.typeId(), callId, encodePayload(type.codec(), request));
+                sendFrame(route, kind, type.typeId(), callId, encodePayload(type.codec(), request));
             } catch (CinderException failure) {
                 failCall(callId, failure);
             }
@@ -149,7 +166,7 @@ public final class TransportRpc implements Rpc {
         return messageType;
     }
 
-    private CompletableFuture<?> invokeHandler(int typeId, Function<MessageType, Object> requestDecoder) {
+    private CompletableFuture<?> invokeHandler(byte kind, int typeId, Function<MessageType, Object> requestDecoder) {
         Handler handler = handlers.get(typeId);
         if (handler == null) {
             return CompletableFuture.failedFuture(new CinderException(
@@ -159,7 +176,10 @@ public final class TransportRpc implements Rpc {
         }
         CompletableFuture<?> response;
         try {
-            response = handler.function().apply(requestDecoder.apply(handler.type()));
+            Object request = requestDecoder.apply(handler.type());
+            response = kind == RELAY_REQUEST && relay != null
+                    ? relay.apply((Request<?>) request)
+                    : handler.function().apply(request);
         } catch (RuntimeException failure) {
             response = CompletableFuture.failedFuture(failure);
         }
@@ -170,9 +190,9 @@ public final class TransportRpc implements Rpc {
         });
     }
 
-    private void answerRequest(Route route, int typeId, long callId, ByteBuffer payload) {
+    private void answerRequest(byte kind, Route route, int typeId, long callId, ByteBuffer payload) {
         Futures.addCallback(
-                invokeHandler(typeId, type -> type.codec().decode(payload))
+                invokeHandler(kind, typeId, type -> type.codec().decode(payload))
                         .thenApply(response -> encodePayload(
                                 requireNonNull(handlers.get(typeId)).type().responseCodec(), response)),
                 scheduler,
@@ -271,7 +291,8 @@ public final class TransportRpc implements Rpc {
             long callId = frame.getLong();
             switch (kind) {
                 case ONE_WAY -> receiveMessage(source, typeId, frame);
-                case REQUEST -> answerRequest(new Route(source, trafficClass), typeId, callId, frame);
+                case REQUEST, RELAY_REQUEST ->
+                    answerRequest(kind, new Route(source, trafficClass), typeId, callId, frame);
                 case RESPONSE, FAILURE -> receiveResponse(kind, callId, frame);
                 default -> LOG.warn("Dropped a frame with kind={} from address={}", kind, source);
             }

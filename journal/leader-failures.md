@@ -1,0 +1,51 @@
+# Unreachable and slow leaders
+
+All times are virtual, from `UnreachableLeaderTest` and `SlowMemberTest` with seed 1.
+
+## A leader that nodes cannot reach
+
+Raft replaces only a leader that its peers cannot reach. The [promise check](promise-check.md) measured 1.75 to 2.24 s when
+no node reached the leader, which transferred its leadership after 2 s without heartbeats. If some node still reached
+it, the others stalled for the whole fault.
+
+| Option | Result |
+|---|---|
+| A shorter silence before the transfer | Not built. It cannot go below two heartbeat intervals, and does nothing for a partial partition. |
+| Followers forward every request for the leader | Not built. Clients would stay on a former leader without knowing, and that is often the member with the slow disk. |
+| Clients ask for a relay, with a frame kind of its own | **Built.** The first command takes 742 ms in both cases, and later ones 1 ms. |
+
+The transfer could not be removed, because the leader calls nodes to run file loads. It now needs no timer and no state
+across terms: relayed heartbeats prove that nodes are up, and name a successor that they reach.
+
+## Elections without a failure
+
+Elections had occurred on a saturated disk and after a restart of all coordinators. Simulated syncs took no time, so the
+simulation had never shown them. Once a sync or an applied entry could block the event loop, it showed four causes.
+
+1. **A vote costs four syncs**, for two copies of the metadata and their directory. From about 140 ms per sync, every
+   candidate timed out before its voter answered.
+2. **A leader resigned after 600 ms without a quorum**, for example while both followers took a snapshot.
+3. **A new leader applies the whole log in one task** after a full restart, and sends no heartbeat meanwhile.
+4. **Members that started together time out together**, and split the vote.
+
+| Scenario, 100 commits | New terms before | After |
+|---|---|---|
+| All syncs take 50 to 100 ms | 0 | 0 |
+| 100 to 200 ms | 101 | 0 |
+| 200 to 400 ms | 0 | 0 |
+| Only the followers' take 200 to 400 ms | No leader for 30 s | 0 |
+| Only the leader's take 1 s | 2 | 1 |
+| The leader is killed; syncs take 50 to 100 ms | 8 | 1 |
+| 100 to 200 ms | No leader for 30 s | 1 |
+| 200 to 400 ms | No leader for 30 s | 3 |
+| Each member stalls for up to 500 ms at a time, 80% of the time | 0 | 0 |
+
+A shortage of CPU time was no cause, because the Raft clock already omits a member's own stalls. A leader that alone gets no
+CPU time for 600 ms is still replaced, because it cannot be told from a paused one.
+
+| Option | Result |
+|---|---|
+| Sync on another thread | Not built. MicroRaft's store interface is synchronous, and a leader with a hung disk would then keep its leadership. |
+| A longer fixed timeout | Not built. It would slow every failover. |
+| A leader waits longer only if it lost its quorum in the last 30 s | 12 terms with slow followers, whose snapshots were just over 30 s apart. |
+| A leader always waits 4.8 s; followers and candidates scale their timeouts by their own task durations | **Built.** A replaced leader then answers heartbeats for longer, so clients no longer take those answers as proof of leadership. |
