@@ -28,12 +28,27 @@ Eight had none; their new tests, marked with *, passed when first run.
 | Two tables are read at different times | `ClientTest.readsTwoTablesAtOneLogIndexWhileLoadsCommit` * |
 | A client misses its own load | `ClientTest.seesCommitWhenEarlierReadIsStillInFlight`, `refusesSnapshotOnFollower` * |
 | A restarted replica is queried too early | `RepairTest.answersFirstReadAfterMissing200LoadsWhileOnePeerIsPaused` |
-| Label history keeps per-tablet state | `LabelTest.keepsOnlyLabelOfFinishedLoadWhateverItsTabletCount` *, with 100 loads |
+| Label history keeps per-tablet state | `LabelTest.keepsOnlyLabelOfFinishedLoadWhateverItsTabletCount` *, with 2,000 loads, or `-Dcinder.loadCount` |
 | Write buffers grow with the tablet count | `LoadPipelineTest.stopsReadingWhileSinkIsBlockedAndLoadsInputLargerThanBudget` *, with 500 tablets and 4 MB |
 | Values overflow or lose precision; only the first JSON value loads | `PushEndpointTest.rejectsValueThatDoesNotFit`, `loadsEveryJsonObjectWithExactNumbers` |
 | A disk is full | `RepairTest.reportsFullDiskAndCatchesUpWhenSpaceReturns` |
 | A disk stalls | `RepairTest.confirmsNothingButAnswersReadsWhileLogIsStalled` * |
 | The schema changes between prepare and commit | `SchemaChangeTest.loadThatBeganBeforeTheChangeCommitsWithTheDefault` |
+
+The failures of file and Kafka loads were matched later. Two had only random simulation, and got directed tests.
+
+| Failure | Test |
+|---|---|
+| A retried split mixes with its earlier attempt, or counts twice | `FileLoadFaultTest.repeatsSplitsWhoseCopiesAreAllLost` |
+| A file is split inside a quoted field | `SplitReaderTest.readsEachRowOnceWhenFileIsSplitAtAnyByte` |
+| A Parquet timestamp shifts | `ParquetReaderTest.convertsOnlyTimestampsThatAreAdjustedToUtc` |
+| An aborted batch advances offsets on a follower | `RoutineBatchTest.keepsOffsetsOfAbortedBatchAfterFailover` * |
+| A replaced task commits | `RoutineBatchTest.abortsBatchOfTaskThatItsReplacementOvertook` * |
+| Offsets have gaps | `RoutineLoadTest.passesTheOffsetGapsOfACompactedTopic`, `passesTransactionMarkersAndAbortedRecords` |
+| An offset is out of range | `RoutineLoadTest.pausesWhenRetentionDeletedUnloadedRecords` |
+| A topic is recreated | `RoutineLoadTest.pausesWhenTheTopicIsRecreated` |
+| Partitions are added | `RoutineLoadTest.readsAddedPartitionsWholeAndReportsLagWhilePaused` |
+| A record is malformed | `RoutineLoadTest.pausesAtAMalformedRecordUntilSkippingIsAllowed` |
 
 Replicas cannot resolve a key conflict differently, because tables have no unique keys.
 

@@ -34,6 +34,7 @@ import io.cinder.coordinator.transaction.TransactionReaper;
 import io.cinder.coordinator.transaction.TransactionStatusReader;
 import io.cinder.coordinator.transaction.TwoPhaseCommands;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
+import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.coordinator.user.UserRegistry;
 import io.cinder.protocol.transaction.CommitTransaction;
 
@@ -87,16 +88,19 @@ record ClusterState(
         new DeferredBeginCommands(store, nodes, catalog, transactions).registerHandlers(handlers, committer, history);
         var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
         new TwoPhaseCommands(nodes, transactionCommands, statuses).registerHandlers(handlers);
+        var users = new UserRegistry(store);
+        users.registerHandlers(handlers);
+        var authorizer = new JobAuthorizer(users, catalog);
         var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets);
         reaper.addLoaderExemption(fileLoads::isRunning);
-        new FileLoadCommands(store, catalog, allocator, transactionCommands, committer, fileLoads, conflicts)
+        new FileLoadCommands(
+                        store, catalog, allocator, transactionCommands, committer, fileLoads, conflicts, authorizer)
                 .registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new SchemaChanges(catalog, nodes, feed).registerHandlers(handlers);
         var routineLoads = new RoutineLoadJobs(store, catalog);
-        routineLoads.registerHandlers(handlers, transactions, committer);
-        new UserRegistry(store).registerHandlers(handlers);
+        routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
         new AssignmentReader(store, tablets, versions, bindingRecords).registerHandlers(handlers);

@@ -24,6 +24,9 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.routine.CreateRoutineLoad;
+import io.cinder.protocol.routine.OffsetRequest;
+import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CreatePartitions;
@@ -46,6 +49,7 @@ final class CoordinatorFixture {
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     static final Duration LOAD_TIMEOUT = Duration.ofSeconds(30);
     static final String DATABASE = "retail";
+    static final String TOPIC_ID = "topic-1";
     static final Fingerprint FINGERPRINT = new Fingerprint(1, 2, 3);
     static final CoordinatorConfig CONFIG = new CoordinatorConfig(
             Duration.ofMillis(250),
@@ -132,6 +136,13 @@ final class CoordinatorFixture {
 
     GetLabelState.Response readLabel(TableDescriptor table, String label) {
         return call(new GetLabelState(table.databaseId(), new Label(label)));
+    }
+
+    CreateRoutineLoad createRoutineLoad(TableDescriptor table, String userName) {
+        var spec = new RoutineLoadSpec(
+                "events", "", List.of(), 1, new RoutineLoadSpec.ErrorTolerance(0, 0, 1), Map.of(), Map.of());
+        var start = new OffsetRequest(TOPIC_ID, 1, Map.of(0, 0L), Map.of(), false);
+        return new CreateRoutineLoad(createRequestId(), table.id(), "job", userName, spec, start);
     }
 
     BeginTransaction createBegin(TableDescriptor table, @Nullable String label) {

@@ -3,6 +3,7 @@ package io.cinder.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.coordinator.store.KeyValueStore.Keyspace;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -109,15 +110,18 @@ class LabelTest {
         TableDescriptor wideTable = cluster.createTable("wide", 64);
         cluster.commitLoad(wideTable, "first", 0);
         cluster.advanceSeconds(65);
-        int initialRecordCount = cluster.group.getLeader().dumpStore().size();
+        long initialRecordCount = cluster.group.getLeader().countRecords(Keyspace.values());
 
-        for (int index = 0; index < 100; index++) {
+        int loadCount = Integer.getInteger("cinder.loadCount", 2_000);
+        for (int index = 0; index < loadCount; index++) {
             cluster.commitLoad(wideTable, "batch-" + index, 0);
         }
         cluster.advanceSeconds(65);
 
-        assertThat(cluster.group.getLeader().dumpStore()).hasSize(initialRecordCount + 100);
-        assertThat(cluster.call(cluster.createBegin(wideTable, "first")))
-                .isInstanceOf(BeginTransaction.LabelCommitted.class);
+        assertThat(cluster.group.getLeader().countRecords(Keyspace.values())).isEqualTo(initialRecordCount + loadCount);
+        for (int index = 0; index < loadCount; index++) {
+            assertThat(cluster.call(cluster.createBegin(wideTable, "batch-" + index)))
+                    .isInstanceOf(BeginTransaction.LabelCommitted.class);
+        }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /// Three coordinators whose log commits at once on all members, and whose leader changes only when the test says so.
 final class ScriptedGroup {
@@ -36,10 +37,15 @@ final class ScriptedGroup {
             return entries;
         }
 
-        long countRecords(KeyValueStore.Keyspace keyspace) {
-            return dumpStore().keySet().stream()
-                    .filter(key -> key.startsWith(keyspace.name()))
-                    .count();
+        long countRecords(KeyValueStore.Keyspace... keyspaces) {
+            var recordCount = new AtomicLong();
+            for (KeyValueStore.Keyspace keyspace : keyspaces) {
+                store.scanRange(keyspace, new byte[0], new byte[] {-1}, (_, _) -> {
+                    recordCount.incrementAndGet();
+                    return true;
+                });
+            }
+            return recordCount.get();
         }
     }
 

@@ -9,6 +9,7 @@ import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.transaction.TransactionCommands;
 import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
+import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -59,6 +60,7 @@ public final class FileLoadCommands {
     private final TransactionCommitter committer;
     private final FileLoadJobs jobs;
     private final TwoPhaseConflicts conflicts;
+    private final JobAuthorizer authorizer;
 
     public FileLoadCommands(
             StateStore store,
@@ -67,7 +69,8 @@ public final class FileLoadCommands {
             TransactionCommands transactionCommands,
             TransactionCommitter committer,
             FileLoadJobs jobs,
-            TwoPhaseConflicts conflicts) {
+            TwoPhaseConflicts conflicts,
+            JobAuthorizer authorizer) {
         this.store = store;
         this.catalog = catalog;
         this.allocator = allocator;
@@ -75,6 +78,7 @@ public final class FileLoadCommands {
         this.committer = committer;
         this.jobs = jobs;
         this.conflicts = conflicts;
+        this.authorizer = authorizer;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
@@ -92,6 +96,7 @@ public final class FileLoadCommands {
                         .ifPresent(_ -> committer.commitTransaction(command.commit())));
         committer.addCondition((transaction, _) -> jobs.findJob(transaction.id())
                 .flatMap(job -> findOverwriteConflict(catalog, job).or(() -> findPreparedConflict(job))));
+        authorizer.addRevocationListener(this::cancelUnauthorizedJobs);
     }
 
     /// Returns why an overwrite would discard rows that its client has not seen.
@@ -125,7 +130,23 @@ public final class FileLoadCommands {
                 .flatMap(table -> overwrite.partitionKeys().stream().flatMap(key -> table.findPartition(key).stream()));
     }
 
+    private void cancelUnauthorizedJobs() {
+        for (FileLoadJob job : List.copyOf(jobs.getRunningJobs())) {
+            BeginTransaction begin = job.getDefinition().request().begin();
+            authorizer
+                    .findDenial(
+                            begin.userName(),
+                            FileLoadSpec.getRequiredPrivilege(job.getSpec().overwrite()),
+                            begin.tableId())
+                    .ifPresent(denial -> jobs.cancelJob(job, denial));
+        }
+    }
+
     private void submitJob(SubmitFileLoad command) {
+        authorizer.checkPrivilege(
+                command.begin().userName(),
+                FileLoadSpec.getRequiredPrivilege(command.spec().overwrite()),
+                command.begin().tableId());
         TableState table = catalog.getTable(command.begin().tableId());
         for (FileLoadJob job : jobs.getRunningJobs()) {
             FileLoadJob.Definition running = job.getDefinition();

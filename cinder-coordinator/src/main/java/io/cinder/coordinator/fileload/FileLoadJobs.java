@@ -81,6 +81,10 @@ public final class FileLoadJobs {
         runningJobs.put(definition.id(), new FileLoadJob(definition));
     }
 
+    void cancelJob(FileLoadJob job, String reason) {
+        transactions.abortTransaction(transactions.findTransaction(job.getId()).orElseThrow(), reason);
+    }
+
     void recordResult(FileLoadJob job, int splitIndex, SplitLoaded result) {
         job.setResult(splitIndex, job.getRevision() + 1, result);
         storedSplits.putValue(

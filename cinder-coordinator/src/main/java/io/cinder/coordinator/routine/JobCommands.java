@@ -4,6 +4,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
@@ -18,6 +19,7 @@ import io.cinder.protocol.routine.RoutineLoadJob.State;
 import io.cinder.protocol.routine.SetRoutineLoadState;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.user.Privilege;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,13 +34,20 @@ final class JobCommands {
     private final CatalogState catalog;
     private final RoutineLoadJobs jobs;
     private final OffsetStore offsets;
+    private final JobAuthorizer authorizer;
     private final StoredCounter jobIds;
 
-    JobCommands(StateStore store, CatalogState catalog, RoutineLoadJobs jobs, OffsetStore offsets) {
+    JobCommands(
+            StateStore store,
+            CatalogState catalog,
+            RoutineLoadJobs jobs,
+            OffsetStore offsets,
+            JobAuthorizer authorizer) {
         this.store = store;
         this.catalog = catalog;
         this.jobs = jobs;
         this.offsets = offsets;
+        this.authorizer = authorizer;
         jobIds = store.openCounter("routineLoadId");
     }
 
@@ -48,9 +57,20 @@ final class JobCommands {
         handlers.addDdlCommand(SetRoutineLoadState.class, this::setState);
         handlers.addCommand(ReportJobError.class, this::pauseAfterError);
         handlers.addCommand(AddTopicPartitions.class, this::addPartitions);
+        authorizer.addRevocationListener(this::pauseUnauthorizedJobs);
+    }
+
+    private void pauseUnauthorizedJobs() {
+        for (RoutineLoadJob job : jobs.streamActiveJobs().toList()) {
+            authorizer
+                    .findDenial(job.userName(), Privilege.LOAD, job.tableId())
+                    .filter(_ -> job.state() == State.RUNNING)
+                    .ifPresent(denial -> jobs.setState(job, State.PAUSED, denial));
+        }
     }
 
     private void createJob(CreateRoutineLoad command) {
+        authorizer.checkPrivilege(command.userName(), Privilege.ADMIN, command.tableId());
         DatabaseId databaseId =
                 catalog.getTable(command.tableId()).getDescriptor().databaseId();
         if (jobs.streamActiveJobs()
@@ -85,7 +105,8 @@ final class JobCommands {
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
                         "Only a paused routine load can be altered, by one statement at a time"));
-        RoutineLoadJob altered = job.advanceEpoch(command.spec(), job.state(), job.reason(), job.changeEpochMillis());
+        authorizer.checkPrivilege(command.userName(), Privilege.ADMIN, job.tableId());
+        RoutineLoadJob altered = job.withDefinition(command.userName(), command.spec());
         if (!OffsetStore.Key.of(altered).equals(OffsetStore.Key.of(job))
                 || !altered.spec().partitions().equals(job.spec().partitions())) {
             throw new CinderException(
@@ -124,6 +145,9 @@ final class JobCommands {
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.JOB_NOT_FOUND,
                         "The routine load with jobId=%d has stopped".formatted(command.jobId())));
+        if (command.state() == State.RUNNING) {
+            authorizer.checkPrivilege(job.userName(), Privilege.LOAD, job.tableId());
+        }
         if (job.state() != command.state()) {
             jobs.setState(
                     job,

@@ -7,6 +7,7 @@ import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TransactionCommitter;
+import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
@@ -52,8 +53,11 @@ public final class RoutineLoadJobs {
     }
 
     public void registerHandlers(
-            HandlerRegistry handlers, OpenTransactions transactions, TransactionCommitter committer) {
-        new JobCommands(store, catalog, this, offsets).registerHandlers(handlers);
+            HandlerRegistry handlers,
+            OpenTransactions transactions,
+            TransactionCommitter committer,
+            JobAuthorizer authorizer) {
+        new JobCommands(store, catalog, this, offsets, authorizer).registerHandlers(handlers);
         handlers.addCommand(
                 CommitRoutineBatch.class,
                 new BatchCommitter(this, offsets, statistics, transactions, committer)::commitBatch);
@@ -108,7 +112,7 @@ public final class RoutineLoadJobs {
     }
 
     void setState(RoutineLoadJob job, RoutineLoadJob.State state, String reason) {
-        putJob(job.advanceEpoch(job.spec(), state, reason, store.getStamp().epochMillis()));
+        putJob(job.withState(state, reason, store.getStamp().epochMillis()));
     }
 
     private ListRoutineLoads.Response listJobs(ListRoutineLoads read) {

@@ -16,9 +16,11 @@ import io.cinder.protocol.user.DropUser;
 import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.ReadUsers;
 import io.cinder.protocol.user.UserAccount;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -33,6 +35,7 @@ public final class UserRegistry {
     private final StoredMap<UserAccount> storedAccounts;
     private final StoredCounter version;
     private final Map<String, UserAccount> accounts = new TreeMap<>();
+    private final List<Runnable> revocationListeners = new ArrayList<>();
 
     public UserRegistry(StateStore store) {
         this.store = store;
@@ -47,6 +50,14 @@ public final class UserRegistry {
         handlers.addDdlCommand(ChangePassword.class, this::changePassword);
         handlers.addDdlCommand(ChangeGrants.class, this::changeGrants);
         handlers.addRead(ReadUsers.class, this::readUsers);
+    }
+
+    void addRevocationListener(Runnable listener) {
+        revocationListeners.add(listener);
+    }
+
+    Optional<UserAccount> findAccount(String name) {
+        return Optional.ofNullable(accounts.get(name));
     }
 
     private void createUser(CreateUser command) {
@@ -65,6 +76,7 @@ public final class UserRegistry {
         accounts.remove(getAccount(command.name()).name());
         storedAccounts.deleteValue(command.name().getBytes(UTF_8));
         version.advanceTo(store.getLogIndex());
+        revocationListeners.forEach(Runnable::run);
     }
 
     private void changePassword(ChangePassword command) {
@@ -90,6 +102,9 @@ public final class UserRegistry {
         }
         checkLimit("grants of one user", grants.size(), MAX_GRANTS_PER_USER);
         putAccount(new UserAccount(account.name(), account.passwordHash(), List.copyOf(grants)));
+        if (!command.granted()) {
+            revocationListeners.forEach(Runnable::run);
+        }
     }
 
     private ReadUsers.Response readUsers(ReadUsers request) {
@@ -98,11 +113,9 @@ public final class UserRegistry {
     }
 
     private UserAccount getAccount(String name) {
-        UserAccount account = accounts.get(name);
-        if (account == null) {
-            throw new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown user '%s'".formatted(name));
-        }
-        return account;
+        return findAccount(name)
+                .orElseThrow(
+                        () -> new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown user '%s'".formatted(name)));
     }
 
     private void putAccount(UserAccount account) {

@@ -9,7 +9,6 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.load.Loader;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.protocol.coordinator.LeaderRequest;
-import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.ReportJobError;
 import io.cinder.protocol.routine.RoutineLoadJob;
@@ -50,11 +49,7 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
                             .orElseThrow(() -> new CinderException(
                                     ErrorCode.TABLE_NOT_FOUND,
                                     "The table of routine load '%s' was dropped".formatted(job.name())));
-                    DatabaseDescriptor database = snapshot.catalog().databases().stream()
-                            .filter(candidate -> candidate.id().equals(table.databaseId()))
-                            .findFirst()
-                            .orElseThrow();
-                    return new Target(database.name(), table);
+                    return new Target(snapshot.catalog().getDatabaseName(table), table);
                 });
     }
 

@@ -1,5 +1,6 @@
 package io.cinder.protocol.fileload;
 
+import io.cinder.protocol.user.Privilege;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public record FileLoadSpec(
     public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {
         /// The `unchangedSinceIndex` that lets the load discard any rows.
         public static final long FORCED = Long.MAX_VALUE;
+    }
+
+    /// An overwrite removes rows, as a truncation does.
+    public static Privilege getRequiredPrivilege(@Nullable Overwrite overwrite) {
+        return overwrite == null ? Privilege.LOAD : Privilege.ADMIN;
     }
 
     /// Omits the credentials.

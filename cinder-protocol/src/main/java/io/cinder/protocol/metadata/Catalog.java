@@ -24,6 +24,14 @@ public record Catalog(long version, List<DatabaseDescriptor> databases, List<Tab
                         new CinderException(ErrorCode.DATABASE_NOT_FOUND, "Unknown database '%s'".formatted(name)));
     }
 
+    public String getDatabaseName(TableDescriptor table) {
+        return databases.stream()
+                .filter(database -> database.id().equals(table.databaseId()))
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+
     public TableDescriptor getTable(String databaseName, String tableName) {
         return findTable(getDatabase(databaseName).name(), tableName)
                 .orElseThrow(() -> new CinderException(

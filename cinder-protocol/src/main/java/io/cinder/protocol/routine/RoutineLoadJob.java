@@ -4,6 +4,7 @@ import io.cinder.core.id.TableId;
 
 /// The definition and state of a routine load.
 ///
+/// @param userName the owner, who created or last altered the job
 /// @param reason why the job entered its state
 /// @param changeEpochMillis when it did
 public record RoutineLoadJob(
@@ -32,16 +33,26 @@ public record RoutineLoadJob(
     }
 
     /// Returns the job in its next epoch.
-    public RoutineLoadJob advanceEpoch(RoutineLoadSpec newSpec, State newState, String newReason, long epochMillis) {
+    public RoutineLoadJob withState(State newState, String newReason, long epochMillis) {
         return new RoutineLoadJob(
-                new JobEpoch(getId(), epoch.number() + 1),
+                getNextEpoch(), name, tableId, userName, spec, newState, newReason, createEpochMillis, epochMillis);
+    }
+
+    /// Returns the job in its next epoch.
+    public RoutineLoadJob withDefinition(String newUserName, RoutineLoadSpec newSpec) {
+        return new RoutineLoadJob(
+                getNextEpoch(),
                 name,
                 tableId,
-                userName,
+                newUserName,
                 newSpec,
-                newState,
-                newReason,
+                state,
+                reason,
                 createEpochMillis,
-                epochMillis);
+                changeEpochMillis);
+    }
+
+    private JobEpoch getNextEpoch() {
+        return new JobEpoch(getId(), epoch.number() + 1);
     }
 }

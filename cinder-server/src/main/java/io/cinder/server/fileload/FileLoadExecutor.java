@@ -67,7 +67,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         FileLoadSpec.Overwrite overwrite = properties.createOverwrite(
                 load.descriptions(), table.getSchema().partitioning());
         context.getAccount()
-                .checkPrivilege(overwrite == null ? Privilege.LOAD : Privilege.ADMIN, databaseName, table.getName());
+                .checkPrivilege(FileLoadSpec.getRequiredPrivilege(overwrite), databaseName, table.getName());
         if (!load.sourceProperties().isEmpty()) {
             // The statement makes every node connect to an address of the user's choice.
             context.getAccount().checkClusterAdministrator();

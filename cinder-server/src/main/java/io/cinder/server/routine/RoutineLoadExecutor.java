@@ -138,8 +138,12 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         OffsetRequest offsets = start.isStated() || !sourceChanges.isEmpty()
                 ? start.resolveOffsets(connect(spec, context), spec, caster, /* defaultReplacesStored= */ true, context)
                 : null;
-        context.callCoordinator(
-                new AlterRoutineLoad(UUID.randomUUID(), current.getJob().epoch(), spec, offsets));
+        context.callCoordinator(new AlterRoutineLoad(
+                UUID.randomUUID(),
+                current.getJob().epoch(),
+                context.getAccount().name(),
+                spec,
+                offsets));
         LOG.info(
                 "user={} altered routineLoad={}.{} with start={}",
                 context.getAccount().name(),

@@ -65,7 +65,8 @@ record RoutineLoadListing(
             .addText("Lag", row -> row.lags == null ? null : JSON.valueToTree(row.lags))
             .addText("Tasks", RoutineLoadListing::formatTasks)
             .addText("ReasonOfStateChanged", row -> row.getJob().reason())
-            .addText("OtherMsg", RoutineLoadListing::formatTransientErrors);
+            .addText("OtherMsg", RoutineLoadListing::formatTransientErrors)
+            .addText("User", row -> row.getJob().userName());
 
     static StatementResult createResult(
             List<VisibleJob> jobs, EventLog.Connector connector, RowFilter filter, StatementContext context) {

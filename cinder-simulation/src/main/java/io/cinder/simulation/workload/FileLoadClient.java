@@ -18,6 +18,7 @@ import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.user.UserAccount;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -130,7 +131,12 @@ final class FileLoadClient {
                 return;
             }
             var request = new TransactionRequest(
-                    Workload.DATABASE, table.getName(), payload.getLabel(), "nightly", TIMEOUT, LoadSource.FILE_LOAD);
+                    Workload.DATABASE,
+                    table.getName(),
+                    payload.getLabel(),
+                    UserAccount.ROOT_NAME,
+                    TIMEOUT,
+                    LoadSource.FILE_LOAD);
             var spec = new FileLoadSpec(plan.inputOptions(), Map.of(), 0, random.nextInt(100, 1_000), overwrite);
             var submission = new SubmitFileLoad(
                     new UUID(random.nextLong(), random.nextLong()),
