@@ -1,5 +1,7 @@
 package io.cinder.storage.log;
 
+import io.cinder.core.runtime.Cancellable;
+import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
@@ -37,6 +39,7 @@ public final class SegmentLog {
     private final FileConfig config;
     private final Consumer<LoggedSegment> onDurable;
     private final LogFilePool pool;
+private final SyncPacer pacer;
     private final Deque<Append> queue = new ArrayDeque<>();
     private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
 
@@ -45,6 +48,8 @@ public final class SegmentLog {
 
     private long queuedBytes;
     private boolean writing;
+private int writingCount;
+private @Nullable Cancellable writeTimer;
     private @Nullable ActiveFile activeFile;
     private LogPosition position = LogPosition.atStartOf(0);
 
@@ -60,7 +65,8 @@ public final class SegmentLog {
         this.diskMonitor = diskMonitor;
         this.config = config;
         this.onDurable = onDurable;
-        this.pool = new LogFilePool(environment, directory, config);
+        this.pacer = new SyncPacer(environment.scheduler());
+this.pool = new LogFilePool(environment, directory, config);
     }
 
     /// Returns the segments that were logged from `start` on, after making them durable. It blocks.
@@ -90,7 +96,7 @@ public final class SegmentLog {
 
     /// Completes when `segments` and those of all earlier appends are durable.
     public CompletableFuture<Void> appendSegments(TransactionId transactionId, List<Prepare.PendingSegment> segments) {
-        if (segments.isEmpty() && !writing) {
+        if (segments.isEmpty() && !writing && queue.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         if (queuedBytes >= MAX_QUEUED_BYTES) {
@@ -101,9 +107,8 @@ public final class SegmentLog {
                 new Append(transactionId, segments, LogFormat.computeRecordSize(segments), new CompletableFuture<>());
         queue.add(append);
         queuedBytes += append.sizeBytes();
-        if (!writing) {
-            writeNextBatch();
-        }
+        pacer.recordAppend(writingCount + queue.size());
+if (!writing) { scheduleWrite(); }
         return append.result();
     }
 
@@ -120,11 +125,18 @@ public final class SegmentLog {
         pool.releaseIdleFiles();
     }
 
-    private void writeNextBatch() {
-        writing = !queue.isEmpty();
-        if (!writing) {
-            return;
-        }
+    private void scheduleWrite() {
+writing = false;
+writingCount = 0;
+if (queue.isEmpty()) { return; }
+Duration delay = pacer.computeDelay(queue.size(), queuedBytes);
+if (delay.isZero()) { writeNextBatch(); }
+else if (writeTimer == null) { writeTimer = environment.scheduler().schedule(delay, this::writeNextBatch); }
+}
+
+private void writeNextBatch() {
+if (writeTimer != null) { writeTimer.cancel(); writeTimer = null; }
+writing = true;
         ActiveFile target = activeFile;
         if (target == null || queue.getFirst().sizeBytes() > target.contents().remaining()) {
             sealActiveFile();
@@ -136,6 +148,7 @@ public final class SegmentLog {
             return;
         }
         List<Append> batch = takeBatch(target.contents().remaining());
+writingCount = batch.size();
         Futures.addCallback(
                 environment.workers().submit(WorkClass.LOG_IO, () -> writeBatch(target, batch)),
                 environment.scheduler(),
@@ -171,8 +184,7 @@ public final class SegmentLog {
     private void completeBatch(ActiveFile target, List<Append> batch, List<LoggedSegment> segments) {
         position = new LogPosition(
                 target.logFile().file().getNumber(), target.contents().position());
-        segments.forEach(onDurable);
-        writeNextBatch();
+        segments.forEach(onDurable); scheduleWrite();
         batch.forEach(append -> append.result().complete(null));
     }
 
@@ -182,8 +194,7 @@ public final class SegmentLog {
                 ErrorCode.DISK_FAILURE,
                 "Cannot append to the segment log (%s): %s".formatted(diskMonitor.describeSpace(), cause.getMessage()),
                 cause);
-        sealActiveFile();
-        writeNextBatch();
+        sealActiveFile(); scheduleWrite();
         batch.forEach(append -> append.result().completeExceptionally(failure));
     }
 
