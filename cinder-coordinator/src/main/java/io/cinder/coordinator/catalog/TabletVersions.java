@@ -1,5 +1,7 @@
 package io.cinder.coordinator.catalog;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
@@ -22,7 +24,10 @@ public final class TabletVersions {
     /// The versions with which each partition left each ended cluster epoch.
     private final StoredMap<Checkpoint> epochCheckpoints;
 
-    public TabletVersions(StateStore store, CatalogState catalog) {
+    /// The partitions with versions above those of their checkpoints.
+private final Set<PartitionState> changedPartitions = new LinkedHashSet<>();
+
+public TabletVersions(StateStore store, CatalogState catalog) {
         this.store = store;
         this.catalog = catalog;
         this.checkpoints = store.openMap(RecordType.TABLET_VERSIONS, Checkpoint.class);
@@ -35,12 +40,15 @@ public final class TabletVersions {
         partition.addRows(rowCount);
         partition.raiseTabletVersion(tablet.getBucketIndex(), tablet.getVersion() + 1, store.getLogIndex());
         partition.getTable().markChanged(partition);
+changedPartitions.add(partition);
         return tablet.getVersion();
     }
 
-    public void writeCheckpoint(PartitionState partition) {
-        checkpoints.putValue(partition.getId().value(), createCheckpoint(partition));
-    }
+    /// Stores the versions that only binding records hold so far.
+public void writeCheckpoints() {
+changedPartitions.forEach(partition -> checkpoints.putValue(partition.getId().value(), createCheckpoint(partition)));
+changedPartitions.clear();
+}
 
     /// Records the partition's versions as the last ones of the current cluster epoch.
     public void writeEpochCheckpoint(PartitionState partition) {
@@ -61,6 +69,7 @@ public final class TabletVersions {
     public void restoreVersion(TabletState tablet, long version, long commitIndex, long rowCount) {
         if (version > tablet.getVersion()) {
             tablet.getPartition().addRows(rowCount);
+changedPartitions.add(tablet.getPartition());
         }
         tablet.getPartition().raiseTabletVersion(tablet.getBucketIndex(), version, commitIndex);
     }
@@ -76,15 +85,15 @@ public final class TabletVersions {
     void loadCheckpoint(PartitionState partition) {
         checkpoints.findValue(partition.getId().value()).ifPresent(checkpoint -> {
             for (TabletState tablet : partition.getTablets()) {
-                restoreVersion(
-                        tablet, checkpoint.tabletVersions()[tablet.getBucketIndex()], checkpoint.lastCommitIndex(), 0);
+                partition.raiseTabletVersion(tablet.getBucketIndex(), checkpoint.tabletVersions()[tablet.getBucketIndex()], checkpoint.lastCommitIndex());
             }
             partition.addRows(checkpoint.rowCount());
         });
     }
 
     void deleteCheckpoint(PartitionState partition) {
-        checkpoints.deleteValue(partition.getId().value());
+        changedPartitions.remove(partition);
+checkpoints.deleteValue(partition.getId().value());
         for (int epoch = 0; epoch < store.getEpoch(); epoch++) {
             epochCheckpoints.deleteValue(createEpochKey(partition, epoch));
         }

@@ -100,19 +100,14 @@ public final class BindingRecords {
     }
 
     private void releaseRecords(ReleaseBindings command) {
-        var touchedPartitions = new LinkedHashSet<PartitionState>();
         for (long sequenceNumber : command.sequenceNumbers()) {
-            records.findValue(sequenceNumber).ifPresent(record -> {
-                for (VersionBinding binding : record.bindings()) {
-                    tablets.findTablet(binding.manifest().tabletId())
-                            .ifPresent(tablet -> touchedPartitions.add(tablet.getPartition()));
-                }
-                records.deleteValue(sequenceNumber);
-                retainedRanges.remove(Range.closedOpen(sequenceNumber, sequenceNumber + 1));
-                retainedCount--;
-            });
-        }
-        touchedPartitions.forEach(versions::writeCheckpoint);
+if (retainedRanges.contains(sequenceNumber)) {
+records.deleteValue(sequenceNumber);
+retainedRanges.remove(Range.closedOpen(sequenceNumber, sequenceNumber + 1));
+retainedCount--;
+}
+}
+versions.writeCheckpoints();
     }
 
     private void loadRecord(BindingRecord record) {

@@ -1,8 +1,14 @@
 package io.cinder.coordinator.store;
 
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.cinder.core.error.CinderException;
@@ -33,11 +39,19 @@ import org.rocksdb.WriteOptions;
 public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     private static final String WORKING_DIRECTORY = "store";
 
-    private final Path dataDirectory;
+    
+/// Inserting this many keys takes about a millisecond of the event loop.
+private static final int MAX_BUFFERED_KEY_COUNT = 512;
+
+private final Path dataDirectory;
     private final RocksDbOptions options;
     private final WriteOptions writeOptions;
     private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
-    private @Nullable RocksDB database;
+    
+/// The newest changes. RocksDB inserts many sorted keys for much less each, and a key that every entry overwrites only once.
+private final Map<Keyspace, NavigableMap<byte[], Mutation>> writeBuffers = Maps.toMap(EnumSet.allOf(Keyspace.class), _ -> new TreeMap<>(Arrays::compareUnsigned));
+
+private @Nullable RocksDB database;
     private boolean closed;
 
     /// @param dataDirectory the root of the process's disk
@@ -50,7 +64,9 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     @Override
     public byte @Nullable [] getValue(Keyspace keyspace, byte[] key) {
-        try {
+Mutation buffered = getWriteBuffer(keyspace).get(key);
+if (buffered != null) { return buffered.value(); }
+try {
             return database == null ? null : database.get(getColumnFamily(keyspace), key);
         } catch (RocksDBException failure) {
             throw translateFailure("read", WORKING_DIRECTORY, failure);
@@ -62,7 +78,8 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         if (database == null) {
             return;
         }
-        try (var upperBound = new Slice(toKey);
+        drainWriteBuffer(keyspace);
+try (var upperBound = new Slice(toKey);
                 ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(getColumnFamily(keyspace), readOptions)) {
             iterator.seek(fromKey);
@@ -77,18 +94,11 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     @Override
     public void writeBatch(List<Mutation> mutations) {
-        try (var batch = new WriteBatch()) {
-            for (Mutation mutation : mutations) {
-                if (mutation.value() == null) {
-                    batch.delete(getColumnFamily(mutation.keyspace()), mutation.key());
-                } else {
-                    batch.put(getColumnFamily(mutation.keyspace()), mutation.key(), mutation.value());
-                }
-            }
-            requireNonNull(database).write(writeOptions, batch);
-        } catch (RocksDBException failure) {
-            throw translateFailure("write", WORKING_DIRECTORY, failure);
-        }
+        for (Mutation mutation : mutations) {
+NavigableMap<byte[], Mutation> buffer = getWriteBuffer(mutation.keyspace());
+buffer.put(mutation.key(), mutation);
+if (buffer.size() >= MAX_BUFFERED_KEY_COUNT) { drainWriteBuffer(mutation.keyspace()); }
+}
     }
 
     @Override
@@ -105,7 +115,8 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     @Override
     public void createCheckpoint(String directory) {
-        try (Checkpoint checkpoint = Checkpoint.create(requireNonNull(database))) {
+        writeBuffers.keySet().forEach(this::drainWriteBuffer);
+try (Checkpoint checkpoint = Checkpoint.create(requireNonNull(database))) {
             checkpoint.createCheckpoint(resolvePath(directory));
         } catch (RocksDBException failure) {
             throw translateFailure("create", directory, failure);
@@ -155,7 +166,26 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         options.close();
     }
 
-    private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+    private NavigableMap<byte[], Mutation> getWriteBuffer(Keyspace keyspace) {
+return requireNonNull(writeBuffers.get(keyspace));
+}
+
+private void drainWriteBuffer(Keyspace keyspace) {
+NavigableMap<byte[], Mutation> buffer = getWriteBuffer(keyspace);
+if (buffer.isEmpty()) { return; }
+try (var batch = new WriteBatch()) {
+for (Mutation mutation : buffer.values()) {
+if (mutation.value() == null) { batch.delete(getColumnFamily(keyspace), mutation.key()); }
+else { batch.put(getColumnFamily(keyspace), mutation.key(), mutation.value()); }
+}
+requireNonNull(database).write(writeOptions, batch);
+buffer.clear();
+} catch (RocksDBException failure) {
+throw translateFailure("write", WORKING_DIRECTORY, failure);
+}
+}
+
+private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
         for (Path source : MoreFiles.listFiles(sourceDirectory)) {
             Path target = targetDirectory.resolve(source.getFileName());
             if (isImmutableFile(source.toString())) {
@@ -173,6 +203,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             database = null;
         }
         columnFamilies.clear();
+writeBuffers.values().forEach(Map::clear);
     }
 
     @SuppressWarnings("EnumOrdinal") // The list is built from Keyspace.values().
