@@ -7,7 +7,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Instant;
 import java.util.Map;
 
-/// Keeps the planned expressions of pushes, whose clients send the same options with every batch. Thread-safe.
+/// Keeps the encoders of pushes, whose clients send the same options with every batch. Thread-safe.
 final class EncoderCache {
     /// An entry takes about 200 bytes per column and 20 per character of its options, so this is about 10 MB.
     private static final long MAX_WEIGHT = 500_000;

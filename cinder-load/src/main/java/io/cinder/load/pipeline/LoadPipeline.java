@@ -113,7 +113,7 @@ public final class LoadPipeline {
                     this::setTarget,
                     this::cancel);
         } else {
-            setTarget(new Target(new RowEncoder(options, table, Map.of(), currentTime), tally, segments));
+            setTarget(new Target(context.encoders().getEncoder(options, table, currentTime), tally, segments));
         }
     }
 

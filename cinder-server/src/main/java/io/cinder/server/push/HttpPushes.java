@@ -1,5 +1,8 @@
 package io.cinder.server.push;
 
+import java.util.List;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.format.InputDialect;
@@ -21,7 +24,16 @@ import java.util.function.Function;
 
 /// Turns HTTP requests into pushes, for every endpoint that takes rows. Thread-safe.
 public final class HttpPushes {
-    private final PushService pushes;
+    /// Gateways use few sets of options. With headers of the largest size, this takes about 20 MB.
+private static final int MAX_CACHED_OPTIONS_COUNT = 64;
+
+/// These are no options, and differ between the requests of one client or are secret.
+private static final List<String> UNCACHED_HEADERS = List.of("label", "content-length", "authorization");
+
+private record OptionsKey(Map<String, String> headers, InputDialect dialect) {}
+
+private final Cache<OptionsKey, PushOptions> cachedOptions = CacheBuilder.newBuilder().maximumSize(MAX_CACHED_OPTIONS_COUNT).build();
+private final PushService pushes;
     private final RejectedRowLog rejectedRows;
 
     public HttpPushes(PushService pushes, RejectedRowLog rejectedRows) {
@@ -29,7 +41,7 @@ public final class HttpPushes {
         this.rejectedRows = rejectedRows;
     }
 
-    static PushRequest authorizeRequest(
+    PushRequest authorizeRequest(
             HttpExchange exchange, String databaseName, String tableName, String label, InputDialect dialect) {
         UserAccount account = exchange.getAccount();
         account.checkPrivilege(Privilege.LOAD, databaseName, tableName);
@@ -38,8 +50,18 @@ public final class HttpPushes {
                 tableName,
                 Label.parse(label),
                 account.name(),
-                PushOptions.parse(exchange.getHeaders(), dialect));
-    }
+                parseOptions(exchange.getHeaders(), dialect)); }
+
+private PushOptions parseOptions(Map<String, String> headers, InputDialect dialect) {
+UNCACHED_HEADERS.forEach(headers::remove);
+var key = new OptionsKey(headers, dialect);
+PushOptions options = cachedOptions.getIfPresent(key);
+if (options == null) {
+options = PushOptions.parse(headers, dialect);
+cachedOptions.put(key, options);
+}
+return options;
+}
 
     /// Loads the body of `exchange` into a new transaction, and then gives `responder` the outcome and the fields of
     /// the

@@ -52,7 +52,7 @@ public final class PushRoutes {
     }
 
     private void startPush(HttpExchange exchange, InputDialect dialect) {
-        PushRequest request = HttpPushes.authorizeRequest(
+        PushRequest request = pushes.authorizeRequest(
                 exchange,
                 exchange.getPathParameter("database"),
                 exchange.getPathParameter("table"),

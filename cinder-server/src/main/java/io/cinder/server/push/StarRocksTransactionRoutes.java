@@ -86,7 +86,7 @@ public final class StarRocksTransactionRoutes {
     }
 
     private void loadRows(HttpExchange exchange) {
-        PushRequest request = HttpPushes.authorizeRequest(
+        PushRequest request = pushes.authorizeRequest(
                 exchange,
                 getHeader(exchange, "db"),
                 getHeader(exchange, "table"),
