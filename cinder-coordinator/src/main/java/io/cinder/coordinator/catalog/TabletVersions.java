@@ -1,13 +1,13 @@
 package io.cinder.coordinator.catalog;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /// Assigns and stores tablet versions. Confined to the event loop.
 ///
@@ -25,9 +25,9 @@ public final class TabletVersions {
     private final StoredMap<Checkpoint> epochCheckpoints;
 
     /// The partitions with versions above those of their checkpoints.
-private final Set<PartitionState> changedPartitions = new LinkedHashSet<>();
+    private final Set<PartitionState> changedPartitions = new LinkedHashSet<>();
 
-public TabletVersions(StateStore store, CatalogState catalog) {
+    public TabletVersions(StateStore store, CatalogState catalog) {
         this.store = store;
         this.catalog = catalog;
         this.checkpoints = store.openMap(RecordType.TABLET_VERSIONS, Checkpoint.class);
@@ -40,15 +40,16 @@ public TabletVersions(StateStore store, CatalogState catalog) {
         partition.addRows(rowCount);
         partition.raiseTabletVersion(tablet.getBucketIndex(), tablet.getVersion() + 1, store.getLogIndex());
         partition.getTable().markChanged(partition);
-changedPartitions.add(partition);
+        changedPartitions.add(partition);
         return tablet.getVersion();
     }
 
     /// Stores the versions that only binding records hold so far.
-public void writeCheckpoints() {
-changedPartitions.forEach(partition -> checkpoints.putValue(partition.getId().value(), createCheckpoint(partition)));
-changedPartitions.clear();
-}
+    public void writeCheckpoints() {
+        changedPartitions.forEach(
+                partition -> checkpoints.putValue(partition.getId().value(), createCheckpoint(partition)));
+        changedPartitions.clear();
+    }
 
     /// Records the partition's versions as the last ones of the current cluster epoch.
     public void writeEpochCheckpoint(PartitionState partition) {
@@ -69,7 +70,7 @@ changedPartitions.clear();
     public void restoreVersion(TabletState tablet, long version, long commitIndex, long rowCount) {
         if (version > tablet.getVersion()) {
             tablet.getPartition().addRows(rowCount);
-changedPartitions.add(tablet.getPartition());
+            changedPartitions.add(tablet.getPartition());
         }
         tablet.getPartition().raiseTabletVersion(tablet.getBucketIndex(), version, commitIndex);
     }
@@ -85,7 +86,10 @@ changedPartitions.add(tablet.getPartition());
     void loadCheckpoint(PartitionState partition) {
         checkpoints.findValue(partition.getId().value()).ifPresent(checkpoint -> {
             for (TabletState tablet : partition.getTablets()) {
-                partition.raiseTabletVersion(tablet.getBucketIndex(), checkpoint.tabletVersions()[tablet.getBucketIndex()], checkpoint.lastCommitIndex());
+                partition.raiseTabletVersion(
+                        tablet.getBucketIndex(),
+                        checkpoint.tabletVersions()[tablet.getBucketIndex()],
+                        checkpoint.lastCommitIndex());
             }
             partition.addRows(checkpoint.rowCount());
         });
@@ -93,7 +97,7 @@ changedPartitions.add(tablet.getPartition());
 
     void deleteCheckpoint(PartitionState partition) {
         changedPartitions.remove(partition);
-checkpoints.deleteValue(partition.getId().value());
+        checkpoints.deleteValue(partition.getId().value());
         for (int epoch = 0; epoch < store.getEpoch(); epoch++) {
             epochCheckpoints.deleteValue(createEpochKey(partition, epoch));
         }

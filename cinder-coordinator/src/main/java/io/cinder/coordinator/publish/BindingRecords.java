@@ -3,7 +3,6 @@ package io.cinder.coordinator.publish;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.catalog.TabletVersions;
@@ -20,7 +19,6 @@ import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -101,13 +99,13 @@ public final class BindingRecords {
 
     private void releaseRecords(ReleaseBindings command) {
         for (long sequenceNumber : command.sequenceNumbers()) {
-if (retainedRanges.contains(sequenceNumber)) {
-records.deleteValue(sequenceNumber);
-retainedRanges.remove(Range.closedOpen(sequenceNumber, sequenceNumber + 1));
-retainedCount--;
-}
-}
-versions.writeCheckpoints();
+            if (retainedRanges.contains(sequenceNumber)) {
+                records.deleteValue(sequenceNumber);
+                retainedRanges.remove(Range.closedOpen(sequenceNumber, sequenceNumber + 1));
+                retainedCount--;
+            }
+        }
+        versions.writeCheckpoints();
     }
 
     private void loadRecord(BindingRecord record) {

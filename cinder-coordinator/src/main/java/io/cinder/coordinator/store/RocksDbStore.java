@@ -1,10 +1,5 @@
 package io.cinder.coordinator.store;
 
-import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -17,8 +12,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -39,19 +39,20 @@ import org.rocksdb.WriteOptions;
 public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     private static final String WORKING_DIRECTORY = "store";
 
-    
-/// Inserting this many keys takes about a millisecond of the event loop.
-private static final int MAX_BUFFERED_KEY_COUNT = 512;
+    /// Inserting this many keys takes about a millisecond of the event loop.
+    private static final int MAX_BUFFERED_KEY_COUNT = 512;
 
-private final Path dataDirectory;
+    private final Path dataDirectory;
     private final RocksDbOptions options;
     private final WriteOptions writeOptions;
     private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
-    
-/// The newest changes. RocksDB inserts many sorted keys for much less each, and a key that every entry overwrites only once.
-private final Map<Keyspace, NavigableMap<byte[], Mutation>> writeBuffers = Maps.toMap(EnumSet.allOf(Keyspace.class), _ -> new TreeMap<>(Arrays::compareUnsigned));
 
-private @Nullable RocksDB database;
+    /// The newest changes. RocksDB inserts many sorted keys for much less each, and a key that every entry overwrites
+    /// only once.
+    private final Map<Keyspace, NavigableMap<byte[], Mutation>> writeBuffers =
+            Maps.toMap(EnumSet.allOf(Keyspace.class), _ -> new TreeMap<>(Arrays::compareUnsigned));
+
+    private @Nullable RocksDB database;
     private boolean closed;
 
     /// @param dataDirectory the root of the process's disk
@@ -64,9 +65,11 @@ private @Nullable RocksDB database;
 
     @Override
     public byte @Nullable [] getValue(Keyspace keyspace, byte[] key) {
-Mutation buffered = getWriteBuffer(keyspace).get(key);
-if (buffered != null) { return buffered.value(); }
-try {
+        Mutation buffered = getWriteBuffer(keyspace).get(key);
+        if (buffered != null) {
+            return buffered.value();
+        }
+        try {
             return database == null ? null : database.get(getColumnFamily(keyspace), key);
         } catch (RocksDBException failure) {
             throw translateFailure("read", WORKING_DIRECTORY, failure);
@@ -79,7 +82,7 @@ try {
             return;
         }
         drainWriteBuffer(keyspace);
-try (var upperBound = new Slice(toKey);
+        try (var upperBound = new Slice(toKey);
                 ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(getColumnFamily(keyspace), readOptions)) {
             iterator.seek(fromKey);
@@ -95,10 +98,12 @@ try (var upperBound = new Slice(toKey);
     @Override
     public void writeBatch(List<Mutation> mutations) {
         for (Mutation mutation : mutations) {
-NavigableMap<byte[], Mutation> buffer = getWriteBuffer(mutation.keyspace());
-buffer.put(mutation.key(), mutation);
-if (buffer.size() >= MAX_BUFFERED_KEY_COUNT) { drainWriteBuffer(mutation.keyspace()); }
-}
+            NavigableMap<byte[], Mutation> buffer = getWriteBuffer(mutation.keyspace());
+            buffer.put(mutation.key(), mutation);
+            if (buffer.size() >= MAX_BUFFERED_KEY_COUNT) {
+                drainWriteBuffer(mutation.keyspace());
+            }
+        }
     }
 
     @Override
@@ -116,7 +121,7 @@ if (buffer.size() >= MAX_BUFFERED_KEY_COUNT) { drainWriteBuffer(mutation.keyspac
     @Override
     public void createCheckpoint(String directory) {
         writeBuffers.keySet().forEach(this::drainWriteBuffer);
-try (Checkpoint checkpoint = Checkpoint.create(requireNonNull(database))) {
+        try (Checkpoint checkpoint = Checkpoint.create(requireNonNull(database))) {
             checkpoint.createCheckpoint(resolvePath(directory));
         } catch (RocksDBException failure) {
             throw translateFailure("create", directory, failure);
@@ -167,25 +172,30 @@ try (Checkpoint checkpoint = Checkpoint.create(requireNonNull(database))) {
     }
 
     private NavigableMap<byte[], Mutation> getWriteBuffer(Keyspace keyspace) {
-return requireNonNull(writeBuffers.get(keyspace));
-}
+        return requireNonNull(writeBuffers.get(keyspace));
+    }
 
-private void drainWriteBuffer(Keyspace keyspace) {
-NavigableMap<byte[], Mutation> buffer = getWriteBuffer(keyspace);
-if (buffer.isEmpty()) { return; }
-try (var batch = new WriteBatch()) {
-for (Mutation mutation : buffer.values()) {
-if (mutation.value() == null) { batch.delete(getColumnFamily(keyspace), mutation.key()); }
-else { batch.put(getColumnFamily(keyspace), mutation.key(), mutation.value()); }
-}
-requireNonNull(database).write(writeOptions, batch);
-buffer.clear();
-} catch (RocksDBException failure) {
-throw translateFailure("write", WORKING_DIRECTORY, failure);
-}
-}
+    private void drainWriteBuffer(Keyspace keyspace) {
+        NavigableMap<byte[], Mutation> buffer = getWriteBuffer(keyspace);
+        if (buffer.isEmpty()) {
+            return;
+        }
+        try (var batch = new WriteBatch()) {
+            for (Mutation mutation : buffer.values()) {
+                if (mutation.value() == null) {
+                    batch.delete(getColumnFamily(keyspace), mutation.key());
+                } else {
+                    batch.put(getColumnFamily(keyspace), mutation.key(), mutation.value());
+                }
+            }
+            requireNonNull(database).write(writeOptions, batch);
+            buffer.clear();
+        } catch (RocksDBException failure) {
+            throw translateFailure("write", WORKING_DIRECTORY, failure);
+        }
+    }
 
-private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+    private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
         for (Path source : MoreFiles.listFiles(sourceDirectory)) {
             Path target = targetDirectory.resolve(source.getFileName());
             if (isImmutableFile(source.toString())) {
@@ -203,7 +213,7 @@ private void cloneFiles(Path sourceDirectory, Path targetDirectory) throws IOExc
             database = null;
         }
         columnFamilies.clear();
-writeBuffers.values().forEach(Map::clear);
+        writeBuffers.values().forEach(Map::clear);
     }
 
     @SuppressWarnings("EnumOrdinal") // The list is built from Keyspace.values().

@@ -190,9 +190,11 @@ final class PrepareRound {
             return;
         }
         destination.addAcknowledgements(response.incarnation(), indexes);
-        destination.votingIndexes.stream()
-                .forEach(index ->
-                        indexesWithoutMajority.set(index, !hasMajority(index, /* countsRunningCalls= */ false)));
+        for (int index = destination.votingIndexes.nextSetBit(0);
+                index >= 0;
+                index = destination.votingIndexes.nextSetBit(index + 1)) {
+            indexesWithoutMajority.set(index, !hasMajority(index, /* countsRunningCalls= */ false));
+        }
         if (!completeIfSatisfied()) {
             retryIfAwaited(
                     destination,

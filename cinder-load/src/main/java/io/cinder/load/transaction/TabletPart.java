@@ -6,14 +6,13 @@ import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /// What one transaction has written to one tablet. It belongs to the event loop.
 final class TabletPart {
     /// Every node that was a destination at some time, because placement can change during a load.
-    private final Set<NodeId> sourceNodeIds = new LinkedHashSet<>();
+    private List<NodeId> sourceNodeIds = List.of();
     private TabletDescriptor tablet;
     private int segmentCount;
     private long rowCount;
@@ -26,7 +25,7 @@ final class TabletPart {
     /// Continues a part that earlier requests wrote.
     TabletPart(TransactionStatus.Part earlier) {
         this(earlier.tablet());
-        sourceNodeIds.addAll(earlier.sourceNodeIds());
+        addSources(earlier.sourceNodeIds());
         segmentCount = earlier.manifest().segmentCount();
         rowCount = earlier.manifest().rowCount();
     }
@@ -37,8 +36,8 @@ final class TabletPart {
 
     void setTablet(TabletDescriptor tablet) {
         this.tablet = tablet;
-        sourceNodeIds.addAll(tablet.replicaNodeIds());
-        sourceNodeIds.addAll(tablet.incomingNodeIds());
+        addSources(tablet.replicaNodeIds());
+        addSources(tablet.incomingNodeIds());
     }
 
     Prepare.PendingSegment addSegment(EncodedSegment segment) {
@@ -51,6 +50,16 @@ final class TabletPart {
     }
 
     Prepare.Confirmation createConfirmation() {
-        return new Prepare.Confirmation(getManifest(), List.copyOf(sourceNodeIds));
+        return new Prepare.Confirmation(getManifest(), sourceNodeIds);
+    }
+
+    private void addSources(List<NodeId> nodeIds) {
+        if (sourceNodeIds.isEmpty()) {
+            sourceNodeIds = nodeIds;
+        } else if (!nodeIds.isEmpty()) {
+            sourceNodeIds = Stream.concat(sourceNodeIds.stream(), nodeIds.stream())
+                    .distinct()
+                    .toList();
+        }
     }
 }

@@ -38,7 +38,9 @@ public final class Router {
     /// Returns the routes of any method that match `rawPath`, which is split before it is percent-decoded.
     List<Match> findMatches(String rawPath) {
         List<String> segments = new ArrayList<>();
-for (String segment : Splitter.on('/').split(rawPath)) { segments.add(new QueryStringDecoder(segment).path()); }
+        for (String segment : Splitter.on('/').split(rawPath)) {
+            segments.add(new QueryStringDecoder(segment).path());
+        }
         List<Match> matches = new ArrayList<>();
         for (Route route : routes) {
             route.matchPath(segments).ifPresent(parameters -> matches.add(new Match(route, parameters)));

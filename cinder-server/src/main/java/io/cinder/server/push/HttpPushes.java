@@ -1,6 +1,5 @@
 package io.cinder.server.push;
 
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cinder.core.id.Label;
@@ -17,6 +16,7 @@ import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.history.RejectedRowLog;
 import io.cinder.server.http.HttpExchange;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -25,15 +25,16 @@ import java.util.function.Function;
 /// Turns HTTP requests into pushes, for every endpoint that takes rows. Thread-safe.
 public final class HttpPushes {
     /// Gateways use few sets of options. With headers of the largest size, this takes about 20 MB.
-private static final int MAX_CACHED_OPTIONS_COUNT = 64;
+    private static final int MAX_CACHED_OPTIONS_COUNT = 64;
 
-/// These are no options, and differ between the requests of one client or are secret.
-private static final List<String> UNCACHED_HEADERS = List.of("label", "content-length", "authorization");
+    /// These are no options, and differ between the requests of one client or are secret.
+    private static final List<String> UNCACHED_HEADERS = List.of("label", "content-length", "authorization");
 
-private record OptionsKey(Map<String, String> headers, InputDialect dialect) {}
+    private record OptionsKey(Map<String, String> headers, InputDialect dialect) {}
 
-private final Cache<OptionsKey, PushOptions> cachedOptions = CacheBuilder.newBuilder().maximumSize(MAX_CACHED_OPTIONS_COUNT).build();
-private final PushService pushes;
+    private final Cache<OptionsKey, PushOptions> cachedOptions =
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_OPTIONS_COUNT).build();
+    private final PushService pushes;
     private final RejectedRowLog rejectedRows;
 
     public HttpPushes(PushService pushes, RejectedRowLog rejectedRows) {
@@ -50,18 +51,19 @@ private final PushService pushes;
                 tableName,
                 Label.parse(label),
                 account.name(),
-                parseOptions(exchange.getHeaders(), dialect)); }
+                parseOptions(exchange.getHeaders(), dialect));
+    }
 
-private PushOptions parseOptions(Map<String, String> headers, InputDialect dialect) {
-UNCACHED_HEADERS.forEach(headers::remove);
-var key = new OptionsKey(headers, dialect);
-PushOptions options = cachedOptions.getIfPresent(key);
-if (options == null) {
-options = PushOptions.parse(headers, dialect);
-cachedOptions.put(key, options);
-}
-return options;
-}
+    private PushOptions parseOptions(Map<String, String> headers, InputDialect dialect) {
+        UNCACHED_HEADERS.forEach(headers::remove);
+        var key = new OptionsKey(headers, dialect);
+        PushOptions options = cachedOptions.getIfPresent(key);
+        if (options == null) {
+            options = PushOptions.parse(headers, dialect);
+            cachedOptions.put(key, options);
+        }
+        return options;
+    }
 
     /// Loads the body of `exchange` into a new transaction, and then gives `responder` the outcome and the fields of
     /// the

@@ -1,10 +1,9 @@
 package io.cinder.storage.log;
 
-import io.cinder.core.runtime.Cancellable;
-import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -16,6 +15,7 @@ import io.cinder.storage.file.FileConfig;
 import io.cinder.storage.file.FileKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,7 +39,7 @@ public final class SegmentLog {
     private final FileConfig config;
     private final Consumer<LoggedSegment> onDurable;
     private final LogFilePool pool;
-private final SyncPacer pacer;
+    private final SyncPacer pacer;
     private final Deque<Append> queue = new ArrayDeque<>();
     private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
 
@@ -48,8 +48,8 @@ private final SyncPacer pacer;
 
     private long queuedBytes;
     private boolean writing;
-private int writingCount;
-private @Nullable Cancellable writeTimer;
+    private int writingCount;
+    private @Nullable Cancellable writeTimer;
     private @Nullable ActiveFile activeFile;
     private LogPosition position = LogPosition.atStartOf(0);
 
@@ -66,7 +66,7 @@ private @Nullable Cancellable writeTimer;
         this.config = config;
         this.onDurable = onDurable;
         this.pacer = new SyncPacer(environment.scheduler());
-this.pool = new LogFilePool(environment, directory, config);
+        this.pool = new LogFilePool(environment, directory, config);
     }
 
     /// Returns the segments that were logged from `start` on, after making them durable. It blocks.
@@ -108,7 +108,9 @@ this.pool = new LogFilePool(environment, directory, config);
         queue.add(append);
         queuedBytes += append.sizeBytes();
         pacer.recordAppend(writingCount + queue.size());
-if (!writing) { scheduleWrite(); }
+        if (!writing) {
+            scheduleWrite();
+        }
         return append.result();
     }
 
@@ -126,17 +128,25 @@ if (!writing) { scheduleWrite(); }
     }
 
     private void scheduleWrite() {
-writing = false;
-writingCount = 0;
-if (queue.isEmpty()) { return; }
-Duration delay = pacer.computeDelay(queue.size(), queuedBytes);
-if (delay.isZero()) { writeNextBatch(); }
-else if (writeTimer == null) { writeTimer = environment.scheduler().schedule(delay, this::writeNextBatch); }
-}
+        writing = false;
+        writingCount = 0;
+        if (queue.isEmpty()) {
+            return;
+        }
+        Duration delay = pacer.computeDelay(queue.size(), queuedBytes);
+        if (delay.isZero()) {
+            writeNextBatch();
+        } else if (writeTimer == null) {
+            writeTimer = environment.scheduler().schedule(delay, this::writeNextBatch);
+        }
+    }
 
-private void writeNextBatch() {
-if (writeTimer != null) { writeTimer.cancel(); writeTimer = null; }
-writing = true;
+    private void writeNextBatch() {
+        if (writeTimer != null) {
+            writeTimer.cancel();
+            writeTimer = null;
+        }
+        writing = true;
         ActiveFile target = activeFile;
         if (target == null || queue.getFirst().sizeBytes() > target.contents().remaining()) {
             sealActiveFile();
@@ -148,7 +158,7 @@ writing = true;
             return;
         }
         List<Append> batch = takeBatch(target.contents().remaining());
-writingCount = batch.size();
+        writingCount = batch.size();
         Futures.addCallback(
                 environment.workers().submit(WorkClass.LOG_IO, () -> writeBatch(target, batch)),
                 environment.scheduler(),
@@ -184,7 +194,8 @@ writingCount = batch.size();
     private void completeBatch(ActiveFile target, List<Append> batch, List<LoggedSegment> segments) {
         position = new LogPosition(
                 target.logFile().file().getNumber(), target.contents().position());
-        segments.forEach(onDurable); scheduleWrite();
+        segments.forEach(onDurable);
+        scheduleWrite();
         batch.forEach(append -> append.result().complete(null));
     }
 
@@ -194,7 +205,8 @@ writingCount = batch.size();
                 ErrorCode.DISK_FAILURE,
                 "Cannot append to the segment log (%s): %s".formatted(diskMonitor.describeSpace(), cause.getMessage()),
                 cause);
-        sealActiveFile(); scheduleWrite();
+        sealActiveFile();
+        scheduleWrite();
         batch.forEach(append -> append.result().completeExceptionally(failure));
     }
 

@@ -1,7 +1,7 @@
 package io.cinder.storage.log;
 
-import java.time.Duration;
 import io.cinder.core.runtime.Scheduler;
+import java.time.Duration;
 
 /// Decides how long a write of the [SegmentLog] waits for further appends. It belongs to the event loop.
 ///

@@ -11,10 +11,9 @@ import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// This node's copy of one tablet: rowsets with disjoint versions. It belongs to the event loop.
@@ -26,7 +25,7 @@ public final class Replica {
 
     private final TabletId tabletId;
     private final TableId tableId;
-    private final Set<Rowset> rowsets = new LinkedHashSet<>();
+    private final List<Rowset> rowsets = new ArrayList<>();
     private final LinkedHashMap<TransactionId, VersionBinding> awaitedParts = new LinkedHashMap<>();
     /// Corrupt rowsets. Their bytes stay until repair has replaced them, because they may be the best copy left.
     private final List<Rowset> maskedRowsets = new ArrayList<>();
@@ -56,7 +55,7 @@ public final class Replica {
     /// Returns an immutable list.
     public List<Rowset> getRowsets() {
         if (cachedRowsetList == null) {
-            cachedRowsetList = List.copyOf(rowsets);
+            cachedRowsetList = Collections.unmodifiableList(new ArrayList<>(rowsets));
         }
         return cachedRowsetList;
     }
@@ -160,7 +159,8 @@ public final class Replica {
     /// See [ReplicaStore#installRowset].
     void installRowset(Rowset rowset) {
         VersionSet versions = rowset.getVersions();
-        if (versions.intersect(heldVersions).isEmpty()) {
+        if (versions.getMinVersion() > publishedVersion
+                || versions.intersect(heldVersions).isEmpty()) {
             addRowset(rowset);
             return;
         }
