@@ -4,5 +4,7 @@ package io.cinder.format;
 public enum InputFormat {
     CSV,
     JSON,
-    PARQUET
+    PARQUET,
+    /// The typed rows of an `INSERT ... SELECT`. No option selects it.
+    BATCHES
 }

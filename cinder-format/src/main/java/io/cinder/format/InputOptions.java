@@ -54,6 +54,11 @@ public record InputOptions(
         return new InputOptionsParser(new OptionReader(options), dialect).parseOptions();
     }
 
+    /// Returns the options of an input of [InputFormat#BATCHES] whose columns have the given names.
+    public static InputOptions ofBatches(List<String> fieldNames) {
+        return new InputOptionsParser(new OptionReader(Map.of()), InputDialect.NATIVE).createBatchOptions(fieldNames);
+    }
+
     /// Returns the lower-case names that [#parse] ignores.
     public static List<String> findUnknownNames(Map<String, String> options) {
         var reader = new OptionReader(options);

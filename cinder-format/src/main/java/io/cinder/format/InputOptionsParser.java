@@ -48,9 +48,17 @@ final class InputOptionsParser {
     InputOptions parseOptions() {
         checkFlags();
         String formatName = reader.findText("format").orElse("csv").toLowerCase(Locale.ROOT);
-        ColumnsOption columns = parseColumns("columns");
+        return parseOptions(
+                parseFormat(formatName), Math.max(CSV_FORMAT_NAMES.indexOf(formatName), 0), parseColumns("columns"));
+    }
+
+    InputOptions createBatchOptions(List<String> fieldNames) {
+        return parseOptions(InputFormat.BATCHES, 0, new ColumnsOption(fieldNames, List.of()));
+    }
+
+    private InputOptions parseOptions(InputFormat format, int headerLineCount, ColumnsOption columns) {
         InputOptions options = new InputOptions(
-                parseFormat(formatName),
+                format,
                 reader.parseOption(
                                 InputOptionsParser::parseCompression,
                                 "gzip, deflate, zstd, lz4, bzip2 or none",
@@ -66,7 +74,7 @@ final class InputOptionsParser {
                 reader.findInteger(0, Integer.MAX_VALUE, "skip_lines", "skip_header")
                         .orElse(0L)
                         .intValue(),
-                Math.max(CSV_FORMAT_NAMES.indexOf(formatName), 0),
+                headerLineCount,
                 columns.fieldNames(),
                 columns.fieldNames().isEmpty() ? parseColumns("hidden_columns").fieldNames() : List.of(),
                 columns.assignments(),

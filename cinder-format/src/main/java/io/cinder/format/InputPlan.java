@@ -26,7 +26,7 @@ public final class InputPlan {
         textFormat = switch (options.format()) {
             case CSV -> new CsvFormat(options, columns, fieldNames);
             case JSON -> new JsonFormat(options, columns, fieldNames);
-            case PARQUET -> null;
+            case PARQUET, BATCHES -> null;
         };
     }
 

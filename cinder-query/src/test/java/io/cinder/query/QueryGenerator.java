@@ -44,6 +44,9 @@ final class QueryGenerator {
             SELECT id, {window} OVER (PARTITION BY {column} ORDER BY {column} {direction}, id {frame}) FROM t ORDER BY id
             SELECT id, {ranking} OVER (ORDER BY {column} {direction}), SUM(k) OVER (PARTITION BY k % 2) FROM t ORDER BY id
             SELECT * FROM (SELECT k, s, RANK() OVER (PARTITION BY k ORDER BY SUM(amount) DESC) r FROM t GROUP BY k, s) x WHERE r < 3 AND s > {text} ORDER BY k, s
+            SELECT id, NTILE({small} * {small} + 1) OVER (PARTITION BY {column} ORDER BY {column} {direction}, id) FROM t ORDER BY id
+            SELECT k, GROUP_CONCAT({string}, {text} ORDER BY {column} DESC, id), GROUP_CONCAT({integer} ORDER BY id) FROM t WHERE {condition} GROUP BY k ORDER BY k
+            SELECT k, GROUP_CONCAT(DISTINCT s ORDER BY s), {aggregate} FROM t WHERE {condition} GROUP BY k ORDER BY k
             """.lines().toList();
 
     private static final int MAX_DEPTH = 3;

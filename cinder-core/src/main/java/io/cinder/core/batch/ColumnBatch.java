@@ -51,6 +51,19 @@ public final class ColumnBatch {
         rowCount = count;
     }
 
+    /// Returns for each row the total length in bytes of its strings.
+    public long[] sumStringLengthsByRow() {
+        long[] lengths = new long[rowCount];
+        for (ColumnVector vector : vectors) {
+            if (vector instanceof StringVector strings) {
+                for (int row = 0; row < lengths.length; row++) {
+                    lengths[row] += strings.getStringLength(row);
+                }
+            }
+        }
+        return lengths;
+    }
+
     public void clear() {
         vectors.forEach(ColumnVector::clear);
         rowCount = 0;

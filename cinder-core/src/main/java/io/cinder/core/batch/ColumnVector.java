@@ -74,6 +74,15 @@ public abstract sealed class ColumnVector permits LongVector, Int128Vector, Stri
         }
     }
 
+    /// Returns the length in bytes of a string, and 0 for NULL or another type.
+    public int getStringLength(int rowIndex) {
+        return 0;
+    }
+
+    /// Returns the bits of a value that is not NULL, or their XXH3 hash if they can exceed 64. Stored fingerprints
+    /// depend on it.
+    public abstract long getValueDigest(int rowIndex);
+
     /// Returns the value as one of the objects that [io.cinder.core.schema.Values] lists. It allocates.
     public final @Nullable Object getObject(int rowIndex) {
         return nulls[rowIndex] ? null : decodeValue(rowIndex);

@@ -1,5 +1,6 @@
 package io.cinder.core.batch;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinder.core.schema.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -31,6 +32,11 @@ public final class Int128Vector extends ColumnVector {
 
     public long[] getLowWords() {
         return lowWords;
+    }
+
+    @Override
+    public long getValueDigest(int rowIndex) {
+        return Hashing.xxh3_64().hashLongLongToLong(highWords[rowIndex], lowWords[rowIndex]);
     }
 
     @Override

@@ -18,6 +18,11 @@ public final class LongVector extends ColumnVector {
     }
 
     @Override
+    public long getValueDigest(int rowIndex) {
+        return values[rowIndex];
+    }
+
+    @Override
     void resizeValues(int capacity) {
         values = Arrays.copyOf(values, capacity);
     }

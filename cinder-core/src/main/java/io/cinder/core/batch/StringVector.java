@@ -2,6 +2,7 @@ package io.cinder.core.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinder.core.schema.DataType;
 import java.util.Arrays;
 
@@ -34,6 +35,18 @@ public final class StringVector extends ColumnVector {
         super.clear();
         ownDictionary.clear();
         dictionary = ownDictionary;
+    }
+
+    @Override
+    public int getStringLength(int rowIndex) {
+        return isNull(rowIndex) ? 0 : dictionary.getLength(codes[rowIndex]);
+    }
+
+    @Override
+    public long getValueDigest(int rowIndex) {
+        int code = codes[rowIndex];
+        return Hashing.xxh3_64()
+                .hashBytesToLong(dictionary.getBytes(), dictionary.getOffsets()[code], dictionary.getLength(code));
     }
 
     @Override

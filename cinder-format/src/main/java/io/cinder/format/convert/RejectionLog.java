@@ -1,5 +1,8 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.Values;
+import io.cinder.format.value.Excerpts;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -12,7 +15,12 @@ public final class RejectionLog {
 
     /// @param column null if the error concerns the whole row
     /// @param value null if the value is NULL or missing
-    public record Detail(@Nullable String column, @Nullable String value, String cause) {}
+    public record Detail(@Nullable String column, @Nullable String value, String cause) {
+        public static Detail ofValue(Column column, @Nullable Object value, String cause) {
+            return new Detail(
+                    column.name(), value == null ? null : Excerpts.formatText(Values.formatValue(value)), cause);
+        }
+    }
 
     private final NavigableMap<Integer, Detail> detailsByOffset = new TreeMap<>();
     private int rowCount;

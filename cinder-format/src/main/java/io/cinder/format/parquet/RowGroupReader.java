@@ -4,11 +4,9 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
-import io.cinder.core.schema.Values;
 import io.cinder.format.ParseResult;
 import io.cinder.format.convert.DefaultWriter;
 import io.cinder.format.convert.RejectionLog;
-import io.cinder.format.value.Excerpts;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -100,12 +98,7 @@ public final class RowGroupReader {
     private void rejectValue(int row, Column column, @Nullable Object value, String cause) {
         if (!rejectedRows.get(row)) {
             rejectedRows.set(row);
-            rejections.addRow(
-                    row,
-                    () -> new RejectionLog.Detail(
-                            column.name(),
-                            value == null ? null : Excerpts.formatText(Values.formatValue(value)),
-                            cause));
+            rejections.addRow(row, () -> RejectionLog.Detail.ofValue(column, value, cause));
         }
     }
 }

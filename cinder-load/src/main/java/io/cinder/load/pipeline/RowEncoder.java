@@ -7,12 +7,14 @@ import io.cinder.format.InputChunk;
 import io.cinder.format.InputOptions;
 import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
+import io.cinder.format.convert.BatchFrameReader;
 import io.cinder.format.parquet.RowGroupReader;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.load.transform.RowTransformer;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.storage.segment.EncodedSegment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,17 @@ public final class RowEncoder {
         ParseResult result = rowGroup.readBatch(batch);
         List<EncodedSegment> segments = encodeRows(transformer.transformBatch(batch, rowGroup::getRowLine), workspace);
         return new EncodedChunk(transformer.mergeResult(result), segments, transformer.getUnselectedRowCount());
+    }
+
+    EncodedChunk encodeFrames(List<ByteBuffer> frames, TaskWorkspace workspace) {
+        ColumnBatch batch = workspace.getBatch(getPlan());
+        var reader = new BatchFrameReader(getPlan(), frames);
+        List<EncodedSegment> segments = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            reader.readBatch(batch, workspace.getMaxRowCount(batch.getVectors().size()));
+            segments.addAll(encodeRows(batch, workspace));
+        }
+        return new EncodedChunk(reader.getResult(), segments, 0);
     }
 
     private List<EncodedSegment> encodeRows(ColumnBatch batch, TaskWorkspace workspace) {

@@ -1,21 +1,24 @@
 package io.cinder.load.pipeline;
 
+import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.format.RecordSplitter;
+import io.cinder.format.convert.BatchFrame;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The sequential steps of a [LoadPipeline]. Workers call it one at a time, in input order.
 ///
 /// Text is hashed and cut into chunks. Parquet has its metadata at the end, so it is hashed and spooled, and then
-/// read a batch at a time.
+/// read a batch at a time. Of batches, only the digests of their rows are hashed.
 final class StreamReader implements Closeable {
     /// The read-ahead of a Parquet reader.
     private static final long PARQUET_READER_BYTES = 16 << 20;
@@ -26,17 +29,18 @@ final class StreamReader implements Closeable {
     record Step(@Nullable Supplier<EncodedChunk> encoding, boolean isLast, boolean hasMoreOutput, long retainedBytes) {}
 
     private final PipelineContext context;
-    private final boolean isParquet;
+    private final InputFormat format;
     private final FingerprintHasher hasher;
     private final ChunkReader chunkReader;
     private long inputBytes;
+    private long rowDigest;
     private @Nullable RecordSplitter splitter;
     private @Nullable SpoolFile spool;
     private @Nullable ParquetChunks parquetChunks;
 
     StreamReader(PipelineContext context, InputOptions options) {
         this.context = context;
-        this.isParquet = options.format() == InputFormat.PARQUET;
+        this.format = options.format();
         this.hasher = new FingerprintHasher(options.getCanonicalForm());
         this.chunkReader = new ChunkReader(options);
     }
@@ -46,6 +50,9 @@ final class StreamReader implements Closeable {
     /// @param encoder null to hash only
     Step readPart(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
         try {
+            if (format == InputFormat.BATCHES) {
+                return readFrames(part, encoder, workspace);
+            }
             return parquetChunks == null
                     ? readInput(part, encoder, workspace)
                     : readParquetChunk(parquetChunks, workspace);
@@ -71,7 +78,7 @@ final class StreamReader implements Closeable {
     private Step readInput(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) throws IOException {
         if (encoder == null) {
             splitter = null;
-        } else if (splitter == null && !isParquet) {
+        } else if (splitter == null && format != InputFormat.PARQUET) {
             splitter = encoder.getPlan().createSplitter();
         }
         ChunkReader.Step step = chunkReader.readChunk(part.getBuffers(), part.isLast(), splitter, workspace);
@@ -79,7 +86,7 @@ final class StreamReader implements Closeable {
         inputBytes += payload.remaining();
         context.config().checkInputSize(inputBytes);
         hasher.addPayload(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining());
-        if (encoder != null && isParquet) {
+        if (encoder != null && format == InputFormat.PARQUET) {
             if (spool == null) {
                 spool = context.createSpoolFile();
             }
@@ -95,6 +102,20 @@ final class StreamReader implements Closeable {
                 step.isLast(),
                 step.hasMoreOutput(),
                 step.retainedBytes());
+    }
+
+    private Step readFrames(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
+        List<ByteBuffer> frames = part.getBuffers();
+        for (ByteBuffer frame : frames) {
+            inputBytes += frame.remaining();
+            rowDigest += BatchFrame.getRowDigest(frame);
+        }
+        context.config().checkInputSize(inputBytes);
+        if (part.isLast()) {
+            hasher.addPayload(Longs.toByteArray(rowDigest), 0, Long.BYTES);
+        }
+        return new Step(
+                encoder == null ? null : () -> encoder.encodeFrames(frames, workspace), part.isLast(), false, 0);
     }
 
     private Step readParquetChunk(ParquetChunks chunks, TaskWorkspace workspace) throws IOException {

@@ -1,22 +1,29 @@
 package io.cinder.query.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.Aggregation.Kind;
+import io.cinder.query.plan.OrderKey;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
+import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.expression.TypeRules;
+import io.cinder.sql.planner.GroupConcatSyntax;
 import io.cinder.sql.planner.RexTranslator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.jspecify.annotations.Nullable;
 
 /// Translates one logical aggregate into basic aggregations and a projection of their results.
 final class AggregatePlanner {
@@ -47,6 +54,12 @@ final class AggregatePlanner {
             return new RexTranslator(binder, List.of(), List.of()).translateExpression(call.rexList.getFirst());
         }
         List<Expression> arguments = getArguments(call);
+        if (name.equals(GroupConcatSyntax.FUNCTION_NAME)) {
+            return addConcatenation(call, arguments);
+        }
+        if (name.equals("percentile_approx")) {
+            return addPercentile(call, arguments);
+        }
         if (!name.equals("count") && arguments.size() != 1) {
             throw new CinderException(ErrorCode.INVALID_QUERY, "Aggregate '%s' requires one argument".formatted(name));
         }
@@ -63,6 +76,7 @@ final class AggregatePlanner {
                 binder.bindCall("sqrt", addVariance(arguments.getFirst(), name.endsWith("samp"), call.isDistinct()));
             case "min", "any_value" -> addAggregation(Kind.MIN, arguments, false);
             case "max" -> addAggregation(Kind.MAX, arguments, false);
+            case "ndv" -> addAggregation(Kind.APPROXIMATE_COUNT_DISTINCT, arguments, false);
             case "single_value" -> addAggregation(Kind.SINGLE_VALUE, arguments, false);
             default ->
                 throw new CinderException(
@@ -106,13 +120,79 @@ final class AggregatePlanner {
                 "/", binder.bindCall("/", Coercions.castExpression(numerator, DataType.DOUBLE), count), divisor);
     }
 
+    private Expression addConcatenation(AggregateCall call, List<Expression> arguments) {
+        String roles = requireNonNull(
+                getConstantArgument(call, arguments.size() - 1, DataType.STRING).text());
+        int separatorIndex = roles.indexOf(GroupConcatSyntax.SEPARATOR);
+        checkCall(
+                separatorIndex == roles.lastIndexOf(GroupConcatSyntax.SEPARATOR),
+                "GROUP_CONCAT takes one value and one separator; combine values with CONCAT");
+        List<Expression> inputs = Lists.newArrayList(Coercions.castExpression(arguments.getFirst(), DataType.STRING));
+        List<OrderKey> orderKeys = new ArrayList<>();
+        for (int index = 1; index < roles.length(); index++) {
+            if (index != separatorIndex) {
+                checkCall(
+                        findConstant(input, call.getArgList().get(index)) == null,
+                        "GROUP_CONCAT cannot order by a constant or an ordinal");
+                checkCall(
+                        !call.isDistinct() || arguments.get(index).equals(arguments.getFirst()),
+                        "GROUP_CONCAT with DISTINCT can order only by its value");
+                boolean isDescending = roles.charAt(index) == GroupConcatSyntax.DESCENDING_KEY;
+                orderKeys.add(new OrderKey(inputs.size(), isDescending, !isDescending));
+                inputs.add(arguments.get(index));
+            }
+        }
+        Expression.Constant separator = separatorIndex < 0
+                ? Expression.Constant.of(",")
+                : getConstantArgument(call, separatorIndex, DataType.STRING);
+        return addAggregation(new Aggregation(
+                Kind.CONCAT, inputs, call.isDistinct(), separator, orderKeys, Aggregation.Phase.COMPLETE));
+    }
+
+    /// Ignores Doris's third argument, the compression.
+    private Expression addPercentile(AggregateCall call, List<Expression> arguments) {
+        checkCall(arguments.size() == 2 || arguments.size() == 3, "PERCENTILE_APPROX requires a value and a fraction");
+        Expression.Constant fraction = getConstantArgument(call, 1, DataType.DOUBLE);
+        checkCall(
+                fraction.getValue() instanceof Double value && value >= 0 && value <= 1,
+                "PERCENTILE_APPROX requires a fraction from 0 to 1, but fraction=" + fraction);
+        List<Expression> values = List.of(Coercions.castExpression(arguments.getFirst(), DataType.DOUBLE));
+        return addAggregation(new Aggregation(
+                Kind.PERCENTILE, values, call.isDistinct(), fraction, List.of(), Aggregation.Phase.COMPLETE));
+    }
+
+    private Expression.Constant getConstantArgument(AggregateCall call, int index, DataType type) {
+        Object value = findConstant(input, call.getArgList().get(index));
+        checkCall(value != null, "The separator or the fraction of an aggregate must be a constant other than NULL");
+        return Expression.Constant.of(Casts.castValue(requireNonNull(value), type), type);
+    }
+
+    /// Calcite moves every argument of an aggregate into a projection below it.
+    private static @Nullable Object findConstant(PlanNode node, int columnIndex) {
+        return switch (node) {
+            case PlanNode.Gather gather -> findConstant(gather.fragment(), columnIndex);
+            case PlanNode.Project project
+            when project.expressions().get(columnIndex) instanceof Expression.Constant constant -> constant.getValue();
+            default -> null;
+        };
+    }
+
+    private static void checkCall(boolean isValid, String message) {
+        if (!isValid) {
+            throw new CinderException(ErrorCode.INVALID_QUERY, message);
+        }
+    }
+
     private Expression addSum(Expression argument, boolean distinct) {
         DataType type = TypeRules.isExact(argument.type()) ? argument.type() : TypeRules.getSumType(argument.type());
         return addAggregation(Kind.SUM, List.of(Coercions.castExpression(argument, type)), distinct);
     }
 
     private Expression addAggregation(Kind kind, List<Expression> arguments, boolean distinct) {
-        var aggregation = new Aggregation(kind, arguments, distinct);
+        return addAggregation(Aggregation.of(kind, arguments, distinct));
+    }
+
+    private Expression addAggregation(Aggregation aggregation) {
         if (!aggregations.contains(aggregation)) {
             aggregations.add(aggregation);
         }

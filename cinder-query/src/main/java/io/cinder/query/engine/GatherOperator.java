@@ -1,5 +1,6 @@
 package io.cinder.query.engine;
 
+import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.DataType;
@@ -9,7 +10,6 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
-import io.cinder.query.scan.BatchCodec;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;

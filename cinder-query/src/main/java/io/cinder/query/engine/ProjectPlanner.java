@@ -1,5 +1,6 @@
 package io.cinder.query.engine;
 
+import com.google.common.base.Enums;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
@@ -84,9 +85,20 @@ final class ProjectPlanner extends RexShuttle {
                 binder.bindAverage(
                         argument.type(), addWindow(Kind.SUM, argument, frame), addWindow(Kind.COUNT, argument, frame));
             case "ANY_VALUE" -> addWindow(Kind.MIN, argument, frame);
-            case "VAR_POP", "VAR_SAMP", "STDDEV_POP", "STDDEV_SAMP" ->
-                throw new CinderException(ErrorCode.UNSUPPORTED, name + " cannot have an OVER clause");
-            default -> addWindow(Kind.valueOf(name), argument, frame);
+            case "NTILE" -> {
+                if (getRowCount(argument) == 0) {
+                    throw new CinderException(ErrorCode.INVALID_QUERY, "NTILE requires a positive bucket count");
+                }
+                yield addWindow(Kind.NTILE, argument, frame);
+            }
+            default ->
+                addWindow(
+                        Enums.getIfPresent(Kind.class, name)
+                                .toJavaUtil()
+                                .orElseThrow(() -> new CinderException(
+                                        ErrorCode.UNSUPPORTED, name + " cannot have an OVER clause")),
+                        argument,
+                        frame);
         };
     }
 
@@ -102,7 +114,7 @@ final class ProjectPlanner extends RexShuttle {
 
     private Expression addWindow(Kind kind, Expression argument, Frame frame) {
         DataType type = switch (kind) {
-            case ROW_NUMBER, RANK, DENSE_RANK, COUNT -> DataType.BIGINT;
+            case ROW_NUMBER, RANK, DENSE_RANK, NTILE, COUNT -> DataType.BIGINT;
             case SUM -> TypeRules.getSumType(argument.type());
             case FIRST_VALUE, LAST_VALUE, MIN, MAX -> argument.type();
         };
@@ -145,7 +157,8 @@ final class ProjectPlanner extends RexShuttle {
             return Math.min(rowCount, WindowCall.UNBOUNDED);
         }
         throw new CinderException(
-                ErrorCode.INVALID_QUERY, "Window offset=%s is not a constant, non-negative integer".formatted(offset));
+                ErrorCode.INVALID_QUERY,
+                "Window argument=%s is not a constant, non-negative integer".formatted(offset));
     }
 
     private Expression translateExpression(RexNode node) {

@@ -8,7 +8,6 @@ import io.cinder.query.QueryResult;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.Operator;
-import io.cinder.sql.expression.Vectors;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +52,7 @@ final class RunningQuery implements QueryResult {
         }
         for (ColumnBatch batch = root.readBatch(); batch != null; batch = root.readBatch()) {
             if (batch.getRowCount() > 0) {
-                encodingMemory.ensureSizeBytes(
-                        ENCODED_ROW_COPY_COUNT * Longs.max(Vectors.sumStringLengthsByRow(batch)));
+                encodingMemory.ensureSizeBytes(ENCODED_ROW_COPY_COUNT * Longs.max(batch.sumStringLengthsByRow()));
                 return batch;
             }
         }

@@ -1,9 +1,7 @@
 package io.cinder.query.operator;
 
-import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
-import io.cinder.core.batch.LongVector;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
@@ -15,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The groups of a hash aggregation, with their accumulated values. One thread at a time.
@@ -56,12 +55,13 @@ final class AggregateState {
 
         RunningCall(Aggregation aggregation, ExecutionContext context) {
             arguments = context.compileExpressions(aggregation.arguments());
-            accumulator = new Accumulator(aggregation, context.memory());
+            accumulator = Accumulator.create(aggregation, context);
             distinctValues = aggregation.distinct()
                     ? new GroupTable(
-                            Lists.asList(
-                                    DataType.BIGINT,
-                                    Expression.getTypes(aggregation.arguments()).toArray(DataType[]::new)),
+                            Stream.concat(
+                                            aggregation.arguments().stream().map(Expression::type),
+                                            Stream.of(DataType.BIGINT))
+                                    .toList(),
                             context.memory())
                     : null;
         }
@@ -85,11 +85,8 @@ final class AggregateState {
         }
 
         private static int[] selectNewValues(GroupTable knownValues, ColumnBatch values, int[] groups) {
-            var groupColumn = new LongVector(DataType.BIGINT, values.getRowCount());
-            Arrays.setAll(groupColumn.getValues(), row -> groups[row]);
             int nextEntry = knownValues.getGroupCount();
-            int[] entries = knownValues.addGroups(new ColumnBatch(
-                    Lists.asList(groupColumn, values.getVectors().toArray(ColumnVector[]::new)), values.getRowCount()));
+            int[] entries = knownValues.addGroups(GroupTable.appendGroupColumn(values, groups));
             IntStream.Builder rows = IntStream.builder();
             for (int row = 0; row < values.getRowCount(); row++) {
                 if (entries[row] == nextEntry) {

@@ -12,6 +12,7 @@ import io.cinder.sql.expression.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Numbers the distinct keys of rows from 0. NULL equals NULL.
@@ -51,6 +52,16 @@ final class GroupTable {
         if (types.isEmpty()) {
             groupCount = 1;
         }
+    }
+
+    /// Returns `batch` with the group of each row as a further BIGINT column.
+    static ColumnBatch appendGroupColumn(ColumnBatch batch, int[] groups) {
+        var groupColumn = new LongVector(DataType.BIGINT, batch.getRowCount());
+        Arrays.setAll(groupColumn.getValues(), row -> groups[row]);
+        return new ColumnBatch(
+                Stream.concat(batch.getVectors().stream(), Stream.of(groupColumn))
+                        .toList(),
+                batch.getRowCount());
     }
 
     /// Without key columns there is always one group.

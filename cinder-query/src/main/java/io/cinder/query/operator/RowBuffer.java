@@ -52,7 +52,7 @@ final class RowBuffer implements AutoCloseable {
         if (target instanceof StringVector strings) {
             long stringBytes = 0;
             for (int row : sourceRows) {
-                stringBytes += Vectors.getStringLength(source, row);
+                stringBytes += source.getStringLength(row);
             }
             memory.growDictionary(strings.getDictionary(), sourceRows.length, stringBytes);
         }

@@ -19,6 +19,11 @@ final class WindowFrame {
         this.values = values;
     }
 
+    @Nullable
+    Object getArgument(int position) {
+        return values.apply(position);
+    }
+
     /// @param frameEnd exclusive
     @Nullable
     Object computeValue(int frameStart, int frameEnd) {

@@ -1,5 +1,7 @@
 package io.cinder.query.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Utf8;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
@@ -76,6 +78,8 @@ final class WindowOperator implements Operator {
                 case ROW_NUMBER -> position - start + 1L;
                 case RANK -> peerStart - start + 1L;
                 case DENSE_RANK -> denseRank;
+                case NTILE ->
+                    computeBucket(position - start, end - start, (Long) requireNonNull(frame.getArgument(position)));
                 case FIRST_VALUE, LAST_VALUE, COUNT, SUM, MIN, MAX -> frame.computeValue(frameStart, frameEnd);
             };
             if (results instanceof StringVector strings && value instanceof String text) {
@@ -83,6 +87,16 @@ final class WindowOperator implements Operator {
             }
             results.setObject(sortedRows[position], value == null ? null : Casts.castValue(value, call.type()));
         }
+    }
+
+    /// Bucket sizes differ by at most one row, and the larger buckets come first.
+    private static long computeBucket(int rowIndex, int rowCount, long bucketCount) {
+        long smallSize = rowCount / bucketCount;
+        long largeCount = rowCount % bucketCount;
+        return 1
+                + (rowIndex < largeCount * (smallSize + 1)
+                        ? rowIndex / (smallSize + 1)
+                        : (rowIndex - largeCount) / smallSize);
     }
 
     /// Returns the first position after `start` whose row differs from it in `keys`, or `limit`.

@@ -7,33 +7,63 @@ import java.util.List;
 
 /// A call of an aggregate function. The planner reduces all other aggregates to these.
 ///
-/// @param arguments one expression, or any number for `COUNT`; a row counts if none of them is NULL
-public record Aggregation(Kind kind, List<Expression> arguments, boolean distinct) {
+/// @param arguments one expression, whose NULLs are skipped. `COUNT` has any number, and `CONCAT` adds its order keys
+/// @param parameter the separator of `CONCAT`, or the fraction of `PERCENTILE`; otherwise NULL
+/// @param orderKeys the order of the values of `CONCAT`, by index in `arguments`
+public record Aggregation(
+        Kind kind,
+        List<Expression> arguments,
+        boolean distinct,
+        Expression.Constant parameter,
+        List<OrderKey> orderKeys,
+        Phase phase) {
     public enum Kind {
         COUNT,
         SUM,
         MIN,
         MAX,
-        /// The sum of partial counts, which is 0 and not NULL if there are none.
-        MERGE_COUNTS,
         /// The result of a scalar subquery. A second row is an error.
-        SINGLE_VALUE
+        SINGLE_VALUE,
+        CONCAT,
+        APPROXIMATE_COUNT_DISTINCT,
+        PERCENTILE
     }
 
-    public static Aggregation of(Kind kind, Expression... arguments) {
-        return new Aggregation(kind, List.of(arguments), false);
+    public enum Phase {
+        /// From values to the result.
+        COMPLETE,
+        /// From values to a state.
+        PARTIAL,
+        /// From states to the result.
+        FINAL
+    }
+
+    public static Aggregation of(Kind kind, List<Expression> arguments, boolean distinct) {
+        return new Aggregation(kind, arguments, distinct, Expression.Constant.NULL, List.of(), Phase.COMPLETE);
     }
 
     public DataType getType() {
         return switch (kind) {
-            case COUNT, MERGE_COUNTS -> DataType.BIGINT;
+            case COUNT -> DataType.BIGINT;
             case SUM -> TypeRules.getSumType(arguments.getFirst().type());
             case MIN, MAX, SINGLE_VALUE -> arguments.getFirst().type();
+            case CONCAT -> DataType.STRING;
+            case APPROXIMATE_COUNT_DISTINCT -> phase == Phase.PARTIAL ? DataType.STRING : DataType.BIGINT;
+            case PERCENTILE -> phase == Phase.PARTIAL ? DataType.STRING : DataType.DOUBLE;
         };
+    }
+
+    /// Returns whether replicas can reduce their rows for this call.
+    boolean isDistributable() {
+        return distinct || (kind != Kind.SINGLE_VALUE && kind != Kind.CONCAT);
+    }
+
+    Aggregation withInput(List<Expression> newArguments, Phase newPhase) {
+        return new Aggregation(kind, newArguments, distinct, parameter, orderKeys, newPhase);
     }
 
     @Override
     public String toString() {
-        return kind + (distinct ? " DISTINCT" : "") + arguments;
+        return (phase == Phase.FINAL ? "MERGE " : "") + kind + (distinct ? " DISTINCT" : "") + arguments;
     }
 }

@@ -3,6 +3,8 @@ package io.cinder.query.plan;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.plan.PlanNode.Gather;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
 public final class Pushdown {
     /// Above this, a top-N per replica uses much memory and removes few rows.
     private static final long MAX_TOP_ROW_COUNT = 100_000;
+
+    /// Nested subqueries that each use a column twice would otherwise give a plan of exponential size.
+    private static final long MAX_INLINED_NODE_COUNT = 50_000;
 
     private Pushdown() {}
 
@@ -59,8 +64,7 @@ public final class Pushdown {
 
     /// The replicas group by the arguments of DISTINCT aggregations too, so those are deduplicated in the final step.
     public static PlanNode addAggregate(PlanNode input, List<Expression> keys, List<Aggregation> aggregations) {
-        if (!(input instanceof Gather gather)
-                || aggregations.stream().anyMatch(call -> call.kind() == Aggregation.Kind.SINGLE_VALUE)) {
+        if (!(input instanceof Gather gather) || !aggregations.stream().allMatch(Aggregation::isDistributable)) {
             return new PlanNode.Aggregate(input, keys, aggregations, false);
         }
         List<Expression> partialKeys = Stream.concat(
@@ -71,7 +75,14 @@ public final class Pushdown {
         List<Aggregation> partialCalls =
                 aggregations.stream().filter(call -> !call.distinct()).toList();
         var partial = new Gather(
-                gather.tableName(), new PlanNode.Aggregate(gather.fragment(), partialKeys, partialCalls, true));
+                gather.tableName(),
+                new PlanNode.Aggregate(
+                        gather.fragment(),
+                        partialKeys,
+                        partialCalls.stream()
+                                .map(call -> call.withInput(call.arguments(), Aggregation.Phase.PARTIAL))
+                                .toList(),
+                        true));
 
         List<Expression> partialColumns = partial.createReferences();
         UnaryOperator<List<Expression>> findKeys = expressions -> expressions.stream()
@@ -79,10 +90,10 @@ public final class Pushdown {
                 .toList();
         List<Aggregation> finalCalls = aggregations.stream()
                 .map(call -> call.distinct()
-                        ? new Aggregation(call.kind(), findKeys.apply(call.arguments()), true)
-                        : Aggregation.of(
-                                call.kind() == Aggregation.Kind.COUNT ? Aggregation.Kind.MERGE_COUNTS : call.kind(),
-                                partialColumns.get(partialKeys.size() + partialCalls.indexOf(call))))
+                        ? call.withInput(findKeys.apply(call.arguments()), Aggregation.Phase.COMPLETE)
+                        : call.withInput(
+                                List.of(partialColumns.get(partialKeys.size() + partialCalls.indexOf(call))),
+                                Aggregation.Phase.FINAL))
                 .toList();
         // A sum of sums can have a wider type than the sum.
         return castColumns(
@@ -111,7 +122,24 @@ public final class Pushdown {
     }
 
     private static List<Expression> inlineExpressions(List<Expression> expressions, List<Expression> inputs) {
+        long[] inputSizes = inputs.stream().mapToLong(Pushdown::countNodes).toArray();
+        long inlinedSize = expressions.stream()
+                .flatMapToInt(Expression::streamColumnIndexes)
+                .mapToLong(index -> inputSizes[index] - 1)
+                .sum();
+        if (inlinedSize > MAX_INLINED_NODE_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The columns of subqueries expand to more than maxNodeCount=%d expression nodes"
+                            .formatted(MAX_INLINED_NODE_COUNT));
+        }
         return replaceReferences(expressions, reference -> inputs.get(reference.columnIndex()));
+    }
+
+    private static long countNodes(Expression expression) {
+        return expression instanceof Expression.Call call
+                ? 1 + call.arguments().stream().mapToLong(Pushdown::countNodes).sum()
+                : 1;
     }
 
     private static Project pruneColumns(TabletScan scan, List<Expression> outputs) {

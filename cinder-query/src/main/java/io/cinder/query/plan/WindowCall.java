@@ -25,6 +25,7 @@ public record WindowCall(
         ROW_NUMBER,
         RANK,
         DENSE_RANK,
+        NTILE,
         FIRST_VALUE,
         LAST_VALUE,
         COUNT,

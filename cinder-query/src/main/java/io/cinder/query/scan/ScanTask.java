@@ -1,6 +1,7 @@
 package io.cinder.query.scan;
 
 import com.google.common.base.Suppliers;
+import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 final class ScanTask {
     private final MemoryAccount memory;
     private final Supplier<Operator> operator;
-    private Iterator<ByteBuffer> encodedBatches = Collections.emptyIterator();
+    private Iterator<BatchCodec.Part> parts = Collections.emptyIterator();
     private boolean isFinished;
 
     ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context) {
@@ -38,16 +39,22 @@ final class ScanTask {
     List<ByteBuffer> readBatches(int pageBytes) {
         List<ByteBuffer> batches = new ArrayList<>();
         for (long sizeBytes = 0; !isFinished && sizeBytes < pageBytes; ) {
-            if (encodedBatches.hasNext()) {
-                batches.add(encodedBatches.next());
+            if (parts.hasNext()) {
+                batches.add(encodePart(parts.next()));
                 sizeBytes += batches.getLast().remaining();
             } else {
                 ColumnBatch batch = operator.get().readBatch();
                 isFinished = batch == null;
-                encodedBatches =
-                        batch == null ? Collections.emptyIterator() : BatchCodec.encodeBatch(batch, pageBytes, memory);
+                parts = batch == null ? Collections.emptyIterator() : BatchCodec.splitBatch(batch, pageBytes);
             }
         }
         return batches;
+    }
+
+    private ByteBuffer encodePart(BatchCodec.Part part) {
+        memory.addBytes(part.sizeBytes());
+        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(part.sizeBytes()));
+        BatchCodec.encodePart(part, output);
+        return output.flip();
     }
 }

@@ -1,6 +1,7 @@
 package io.cinder.server.insert;
 
 import com.google.common.collect.Iterators;
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
@@ -8,6 +9,7 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
+import io.cinder.format.convert.BatchFrame;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
@@ -16,12 +18,14 @@ import io.cinder.load.push.PushService;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.user.Privilege;
+import io.cinder.query.QueryResult;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.InsertStatement;
 import io.cinder.sql.statement.QueryStatement;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -32,11 +36,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Runs `INSERT` as a push of JSON lines, so it has a push's conversions, label rules and memory budget.
+/// Runs `INSERT` as a push, so it has a push's conversions, label rules and memory budget.
 public final class InsertExecutor implements StatementExecutor<InsertStatement> {
-    private static final InputOptions INPUT_OPTIONS = InputOptions.parse(Map.of("format", "json"), InputDialect.NATIVE);
+    private static final InputOptions JSON_OPTIONS = InputOptions.parse(Map.of("format", "json"), InputDialect.NATIVE);
+
+    private record Body(InputOptions options, Iterator<ByteBuffer> fragments) {}
 
     private final PushService pushes;
     private final QueryExecutor queries;
@@ -56,8 +63,11 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 Label.parse(Objects.requireNonNullElseGet(statement.label(), () -> "insert-" + UUID.randomUUID()));
         List<Column> columns = resolveColumns(
                 statement.columnNames(), context.readTable(statement.table()).getSchema());
-        Iterator<List<@Nullable Object>> rows = openRows(statement.source(), columns.size(), context);
-        var options = new PushOptions(INPUT_OPTIONS, context.getRemainingTime(), 0);
+        Body body = switch (statement.source()) {
+            case InsertStatement.QuerySource(QueryStatement query) -> openQuery(query, columns, context);
+            case InsertStatement.ValuesSource(var rows) -> openValues(rows, columns, context);
+        };
+        var options = new PushOptions(body.options(), context.getRemainingTime(), 0);
         var request = new PushRequest(
                 databaseName,
                 statement.table().name(),
@@ -65,7 +75,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 context.getAccount().name(),
                 options,
                 LoadSource.INSERT);
-        return describeReport(label, new RowPush(pushes, request, context).pushRows(columns, rows));
+        return describeReport(label, new StatementPush(pushes, request, context).pushFragments(body.fragments()));
     }
 
     private static List<Column> resolveColumns(List<String> names, TableSchema schema) {
@@ -81,20 +91,30 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         return names.isEmpty() ? schema.columns() : List.copyOf(columns);
     }
 
-    private Iterator<List<@Nullable Object>> openRows(
-            InsertStatement.Source source, int columnCount, StatementContext context) {
-        return switch (source) {
-            case InsertStatement.QuerySource(QueryStatement query) -> {
-                StatementResult.Rows result = queries.readRows(query, Long.MAX_VALUE, context);
-                checkValueCount(result.columns().size(), columnCount);
-                yield result.rows();
-            }
-            case InsertStatement.ValuesSource(var rows) -> {
-                rows.forEach(row -> checkValueCount(row.size(), columnCount));
-                Map<String, Optional<Object>> computedValues = new HashMap<>();
-                yield Iterators.transform(rows.iterator(), row -> evaluateRow(row, computedValues, context));
-            }
-        };
+    /// Reads the first batch, so that most errors precede the transaction, and a slow aggregate is no stalled upload.
+    private Body openQuery(QueryStatement query, List<Column> columns, StatementContext context) {
+        QueryResult result = queries.openResult(query, context);
+        checkValueCount(result.getColumns().size(), columns.size());
+        Iterator<ColumnBatch> batches = Stream.iterate(
+                        Optional.ofNullable(result.readBatch()),
+                        Optional::isPresent,
+                        _ -> Optional.ofNullable(result.readBatch()))
+                .map(Optional::orElseThrow)
+                .iterator();
+        return new Body(
+                InputOptions.ofBatches(columns.stream().map(Column::name).toList()),
+                Iterators.concat(Iterators.transform(
+                        batches, batch -> BatchFrame.encodeFrames(batch, StatementPush.FRAGMENT_BYTES))));
+    }
+
+    private Body openValues(List<List<InsertStatement.Item>> rows, List<Column> columns, StatementContext context) {
+        rows.forEach(row -> checkValueCount(row.size(), columns.size()));
+        Map<String, Optional<Object>> computedValues = new HashMap<>();
+        return new Body(
+                JSON_OPTIONS,
+                new JsonFragments(
+                        columns,
+                        Iterators.transform(rows.iterator(), row -> evaluateRow(row, computedValues, context))));
     }
 
     /// Each distinct expression is evaluated once, so `NOW()` has one value in all rows.

@@ -23,15 +23,17 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
-        return readRows(statement, context.getSession().getVariables().getSelectLimit(), context);
+        QueryResult result = openResult(statement, context);
+        long maxRowCount = context.getSession().getVariables().getSelectLimit();
+        return new StatementResult.Rows(
+                result.getColumns(), new QueryRows(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
     }
 
     /// Starts a query that is closed when the statement of `context` ends.
-    public StatementResult.Rows readRows(QueryStatement statement, long maxRowCount, StatementContext context) {
+    public QueryResult openResult(QueryStatement statement, StatementContext context) {
         QueryResult result = startQuery((statement.explain() ? "EXPLAIN " : "") + statement.sql(), context);
         context.addCleanupAction(result::close);
-        return new StatementResult.Rows(
-                result.getColumns(), new QueryRows(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
+        return result;
     }
 
     /// Returns the value of a scalar expression, or empty for NULL.

@@ -1,5 +1,6 @@
 package io.cinder.simulation.workload;
 
+import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
@@ -8,7 +9,6 @@ import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.TabletSelector;
-import io.cinder.query.scan.BatchCodec;
 import io.cinder.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;

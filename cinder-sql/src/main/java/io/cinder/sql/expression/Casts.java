@@ -31,7 +31,7 @@ public final class Casts {
             "(\\d{4})[-/](\\d\\d?)[-/](\\d\\d?)(?:[ T](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6})0*)?)?)?");
     private static final Pattern OFFSET_DATETIME =
             Pattern.compile("(?<local>" + DATETIME.pattern() + ") ?(?<offset>Z|[-+]\\d\\d(?::?\\d\\d)?)");
-    private static final int MAX_YEAR = 9999;
+    static final int MAX_YEAR = 9999;
 
     /// Covers every double, and keeps text such as 1e999999999 from allocating a huge number.
     private static final int MAX_DIGIT_COUNT = 400;

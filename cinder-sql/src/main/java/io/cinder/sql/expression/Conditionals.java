@@ -75,7 +75,7 @@ final class Conditionals {
     private static void scatterValues(ColumnVector source, ColumnVector target, int[] targetRows, StringMeter meter) {
         for (int index = 0; index < targetRows.length; index++) {
             if (source instanceof StringVector) {
-                meter.reserveStoredValue(Vectors.getStringLength(source, index));
+                meter.reserveStoredValue(source.getStringLength(index));
             }
             Vectors.copyValue(source, index, target, targetRows[index]);
         }

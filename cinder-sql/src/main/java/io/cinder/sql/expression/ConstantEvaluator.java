@@ -12,7 +12,7 @@ final class ConstantEvaluator implements Evaluator {
     ConstantEvaluator(Expression.Constant constant, StringMeter meter) {
         value = ColumnVector.create(constant.type(), 1);
         value.setObject(0, constant.getValue());
-        meter.reserveConstant(Vectors.getStringLength(value, 0));
+        meter.reserveConstant(value.getStringLength(0));
     }
 
     /// The result is not cached, because an IN list can have many thousands of constants.

@@ -37,7 +37,7 @@ public final class ConstantFolder {
             return call;
         }
         ColumnVector result = Evaluator.compileExpression(call).evaluateBatch(new ColumnBatch(List.of(), 1));
-        return Vectors.getStringLength(result, 0) > MAX_FOLDED_STRING_BYTES
+        return result.getStringLength(0) > MAX_FOLDED_STRING_BYTES
                 ? call
                 : Constant.of(result.getObject(0), call.type());
     }

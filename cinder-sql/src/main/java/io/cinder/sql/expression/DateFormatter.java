@@ -4,25 +4,25 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.util.Locale;
 
 /// MySQL's DATE_FORMAT. It keeps the last compiled format, so it is not thread-safe.
 final class DateFormatter implements ScalarFunction.Body {
     private String format = "";
-    private DateTimeFormatter formatter = compileFormat("");
+    private DateTimeFormatter formatter = compileFormat("", new DateTimeFormatterBuilder());
 
     @Override
     public Object computeValue(Arguments row) {
         if (!format.equals(row.getString(1))) {
-            formatter = compileFormat(row.getString(1));
+            formatter = compileFormat(row.getString(1), new DateTimeFormatterBuilder());
             format = row.getString(1);
         }
         return formatter.format(row.getDateTime(0));
     }
 
-    private static DateTimeFormatter compileFormat(String format) {
-        var builder = new DateTimeFormatterBuilder();
+    static DateTimeFormatter compileFormat(String format, DateTimeFormatterBuilder builder) {
         int offset = 0;
         while (offset < format.length()) {
             char character = format.charAt(offset++);
@@ -38,7 +38,7 @@ final class DateFormatter implements ScalarFunction.Body {
     private static void appendSpecifier(DateTimeFormatterBuilder builder, char specifier) {
         switch (specifier) {
             case 'Y' -> builder.appendPattern("uuuu");
-            case 'y' -> builder.appendPattern("uu");
+            case 'y' -> builder.appendValueReduced(ChronoField.YEAR, 2, 2, 1970);
             case 'm' -> builder.appendPattern("MM");
             case 'c' -> builder.appendPattern("M");
             case 'M' -> builder.appendPattern("MMMM");
@@ -61,8 +61,7 @@ final class DateFormatter implements ScalarFunction.Body {
             case 'v' -> builder.appendValue(IsoFields.WEEK_OF_WEEK_BASED_YEAR, 2);
             case 'x' -> builder.appendValue(IsoFields.WEEK_BASED_YEAR, 4);
             case 'D', 'U', 'u', 'V', 'w', 'X' ->
-                throw new CinderException(
-                        ErrorCode.UNSUPPORTED, "DATE_FORMAT does not support specifier=%" + specifier);
+                throw new CinderException(ErrorCode.UNSUPPORTED, "Date formats do not support specifier=%" + specifier);
             default -> builder.appendLiteral(specifier);
         }
     }

@@ -57,6 +57,9 @@ final class DateFunctions {
                 "date_format",
                 new ScalarFunction(2, 2, _ -> List.of(DATETIME, STRING), _ -> STRING, DateFormatter::new));
         registry.addFunction(
+                "str_to_date",
+                new ScalarFunction(2, 2, _ -> List.of(STRING), DateParser::deriveResultType, DateParser::new));
+        registry.addFunction(
                 "unix_timestamp",
                 BIGINT,
                 List.of(DATETIME, STRING),
@@ -84,6 +87,10 @@ final class DateFunctions {
                 "week",
                 ScalarFunction.of(DataType.INT, List.of(DATETIME, BIGINT), DateFunctions::computeWeek)
                         .withArgumentCount(1, 2));
+        registry.addFunction(
+                "yearweek",
+                ScalarFunction.of(DataType.INT, List.of(DATETIME, BIGINT), DateFunctions::computeYearWeek)
+                        .withArgumentCount(1, 2));
         registry.addFunction("weekofyear", defineField(time -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR)));
         registry.addFunction("day dayofmonth", defineField(LocalDateTime::getDayOfMonth));
         registry.addFunction("dayofyear", defineField(LocalDateTime::getDayOfYear));
@@ -110,18 +117,32 @@ final class DateFunctions {
         return ScalarFunction.of(DataType.INT, List.of(DATETIME), row -> (long) field.applyAsInt(row.getDateTime(0)));
     }
 
-    /// MySQL's mode selects the first day of a week, the first week of a year, and whether earlier days are week 0.
     private static long computeWeek(Arguments row) {
+        WeekFields weeks = getWeekFields(row);
+        boolean hasWeekZero = (getWeekMode(row) & 2) == 0;
+        return row.getDateTime(0).get(hasWeekZero ? weeks.weekOfYear() : weeks.weekOfWeekBasedYear());
+    }
+
+    private static long computeYearWeek(Arguments row) {
+        WeekFields weeks = getWeekFields(row);
+        return 100L * row.getDateTime(0).get(weeks.weekBasedYear())
+                + row.getDateTime(0).get(weeks.weekOfWeekBasedYear());
+    }
+
+    private static WeekFields getWeekFields(Arguments row) {
+        long mode = getWeekMode(row);
+        boolean startsOnMonday = (mode & 1) != 0;
+        boolean isFirstWeekComplete = startsOnMonday == ((mode & 4) != 0);
+        return WeekFields.of(startsOnMonday ? DayOfWeek.MONDAY : DayOfWeek.SUNDAY, isFirstWeekComplete ? 7 : 4);
+    }
+
+    /// MySQL's mode selects the first day of a week, the first week of a year, and whether earlier days are week 0.
+    private static long getWeekMode(Arguments row) {
         long mode = row.getCount() == 1 ? 0 : row.getLong(1);
         if (mode < 0 || mode > 7) {
-            throw new CinderException(ErrorCode.INVALID_QUERY, "WEEK requires a mode from 0 to 7, but mode=" + mode);
+            throw new CinderException(ErrorCode.INVALID_QUERY, "A week mode must be from 0 to 7, but mode=" + mode);
         }
-        boolean startsOnMonday = (mode & 1) != 0;
-        boolean hasWeekZero = (mode & 2) == 0;
-        boolean isFirstWeekComplete = startsOnMonday == ((mode & 4) != 0);
-        WeekFields weeks =
-                WeekFields.of(startsOnMonday ? DayOfWeek.MONDAY : DayOfWeek.SUNDAY, isFirstWeekComplete ? 7 : 4);
-        return row.getDateTime(0).get(hasWeekZero ? weeks.weekOfYear() : weeks.weekOfWeekBasedYear());
+        return mode;
     }
 
     /// A DATE stays a DATE unless the unit is shorter than a day.

@@ -31,7 +31,7 @@ final class RowKernel implements Evaluator {
         ColumnVector result = Kernels.createResult(call.type(), arguments);
         var values = new Object[call.arguments().size()];
         var rowArguments = new Arguments(values, call.type());
-        long[] argumentBytes = Vectors.sumStringLengthsByRow(arguments);
+        long[] argumentBytes = arguments.sumStringLengthsByRow();
         for (int row = 0; row < arguments.getRowCount(); row++) {
             if (result.isNull(row)) {
                 continue;

@@ -121,26 +121,6 @@ public final class Vectors {
         return flags;
     }
 
-    /// Returns the length in bytes of a string, and 0 for NULL or another type.
-    public static int getStringLength(ColumnVector vector, int row) {
-        return vector instanceof StringVector strings && !strings.isNull(row)
-                ? strings.getDictionary().getLength(strings.getCodes()[row])
-                : 0;
-    }
-
-    /// Returns for each row the total length in bytes of its strings.
-    public static long[] sumStringLengthsByRow(ColumnBatch batch) {
-        long[] lengths = new long[batch.getRowCount()];
-        for (ColumnVector vector : batch.getVectors()) {
-            if (vector instanceof StringVector) {
-                for (int row = 0; row < lengths.length; row++) {
-                    lengths[row] += getStringLength(vector, row);
-                }
-            }
-        }
-        return lengths;
-    }
-
     private static void gatherWords(long[] source, int[] rows, long[] target) {
         for (int index = 0; index < rows.length; index++) {
             target[index] = source[rows[index]];

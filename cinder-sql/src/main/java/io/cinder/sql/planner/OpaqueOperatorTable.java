@@ -64,6 +64,8 @@ final class OpaqueOperatorTable implements SqlOperatorTable {
             case "sum", "avg", "min", "max", "any_value", "lag", "lead", "first_value", "last_value" ->
                 new OpaqueAggregate(name);
             case "var_pop", "var_samp", "stddev_pop", "stddev_samp" -> new OpaqueAggregate(name);
+            case "ntile", "percentile_approx", GroupConcatSyntax.FUNCTION_NAME -> new OpaqueAggregate(name);
+            case "ndv", "approx_count_distinct" -> new OpaqueAggregate("ndv");
             case "variance" -> new OpaqueAggregate("var_pop");
             case "stddev", "std" -> new OpaqueAggregate("stddev_pop");
             default ->

@@ -49,6 +49,7 @@ final class QueryNormalizer {
         ORDINALS,
         CAST,
         INTERVAL,
+        GROUP_CONCAT,
         /// A function whose arguments may be separated by keywords, such as `SUBSTRING(a FROM b FOR c)`.
         KEYWORD_ARGUMENTS
     }
@@ -58,6 +59,7 @@ final class QueryNormalizer {
     private final Iterator<? extends @Nullable Object> parameters;
     private final Map<Constant, Integer> constantIndexes = new LinkedHashMap<>();
     private final Deque<Scope> scopes = new ArrayDeque<>(List.of(Scope.PLAIN));
+    private final Deque<GroupConcatSyntax> groupConcatCalls = new ArrayDeque<>();
     private final List<String> lines = new ArrayList<>();
 
     /// The count of following tokens that the current token's replacement stands for too.
@@ -92,6 +94,10 @@ final class QueryNormalizer {
     }
 
     private String rewriteToken(Token token) {
+        String clause = scopes.peek() == Scope.GROUP_CONCAT ? rewriteGroupConcatClause(token) : null;
+        if (clause != null) {
+            return clause;
+        }
         return switch (token.kind()) {
             case WORD -> matchesAny(-1, ".") ? quoteName(token.text()) : rewriteWord(token);
             case QUOTED_IDENTIFIER -> quoteName(token.text());
@@ -101,6 +107,19 @@ final class QueryNormalizer {
             case SYSTEM_VARIABLE -> throw createError("a system variable is not allowed here");
             case END -> "";
         };
+    }
+
+    private @Nullable String rewriteGroupConcatClause(Token token) {
+        if (!token.matches(")")) {
+            return groupConcatCalls.element().rewriteToken(token, peekToken(1));
+        }
+        scopes.pop();
+        return ", " + addConstant(Constant.of(groupConcatCalls.pop().getRoles())) + ")";
+    }
+
+    private String openGroupConcat() {
+        groupConcatCalls.push(new GroupConcatSyntax());
+        return consumeTokens(1, openCall(GroupConcatSyntax.FUNCTION_NAME, Scope.GROUP_CONCAT));
     }
 
     private String quoteName(String name) {
@@ -202,6 +221,7 @@ final class QueryNormalizer {
                 matchesAny(1, "(") && matchesAny(3, "FROM")
                         ? consumeTokens(3, openCall(peekToken(2).text(), Scope.PLAIN))
                         : null;
+            case "GROUP_CONCAT" -> matchesAny(1, "(") ? openGroupConcat() : null;
             case "REGEXP", "RLIKE" -> "SIMILAR TO";
             case "TRIM" -> matchesAny(1, "(") && hasFromArgument() ? rewriteTrim() : null;
             case "INTERVAL" -> openCall(INTERVAL, Scope.INTERVAL);

@@ -88,6 +88,27 @@ class InsertTest {
     }
 
     @Test
+    void convertsQueryValuesAndFillsDefaults() {
+        executeSql("INSERT INTO sales (note, id) SELECT 1.50, '7' UNION ALL SELECT NULL, '8'");
+        assertThat(executeSql("INSERT INTO sales (id) SELECT NULLIF(id, 8) FROM sales ORDER BY id"))
+                .contains("row 2, column", "NOT NULL");
+        assertThat(executeSql("INSERT INTO sales SELECT 1, 0, 'too long!'")).contains("INVALID_ROW");
+        assertThat(executeSql("INSERT INTO sales SELECT * FROM sales WHERE id < 0"))
+                .contains("\"affectedRows\":0");
+        assertThat(cluster.queryRows(database, "SELECT * FROM sales ORDER BY id"))
+                .containsExactly("7|1.00|1.50", "8|1.00|null");
+    }
+
+    @Test
+    void recognizesRetryOfQueryInAnyRowOrder() {
+        String insert =
+                "INSERT INTO sales WITH LABEL copy SELECT * FROM (SELECT 1, 2.5, 'a' UNION SELECT 2, NULL, '%s') r ORDER BY 1 %s";
+        assertThat(executeSql(insert.formatted("b", "ASC"))).contains("Success");
+        assertThat(executeSql(insert.formatted("b", "DESC"))).contains("Label Already Exists");
+        assertThat(executeSql(insert.formatted("c", "ASC"))).contains("LABEL_CONFLICT");
+    }
+
+    @Test
     void refusesToRollBackAnInsert() throws SQLException {
         try (Connection connection = JdbcDriver.MYSQL_BINARY.connect(cluster, database);
                 PreparedStatement insert = connection.prepareStatement("INSERT INTO sales VALUES (?, ?, ?)")) {

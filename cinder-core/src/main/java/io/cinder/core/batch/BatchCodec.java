@@ -1,22 +1,14 @@
-package io.cinder.query.scan;
+package io.cinder.core.batch;
 
 import com.google.common.collect.AbstractIterator;
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.ColumnVector;
-import io.cinder.core.batch.Int128Vector;
-import io.cinder.core.batch.LongVector;
-import io.cinder.core.batch.StringDictionary;
-import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
-import io.cinder.query.memory.MemoryAccount;
-import io.cinder.sql.expression.Vectors;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Encodes batches for a scan response. The connection provides the checksum and the format version.
+/// Encodes batches that are passed on but never stored. A connection provides the checksum and the format version.
 ///
 ///     Batch  := rowCount:int32 Column*                            (little-endian)
 ///     Column := hasNulls:int8 isNull:int8{rowCount}? Values
@@ -25,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCodec {
     private BatchCodec() {}
 
-    /// Encodes `batch` in parts of at most `maxPartBytes`, or of one row. It does so lazily, because a repeated string
-    /// makes the parts far larger than the batch. Each part is charged to `memory`.
-    static Iterator<ByteBuffer> encodeBatch(ColumnBatch batch, int maxPartBytes, MemoryAccount memory) {
-        long[] stringBytes = Vectors.sumStringLengthsByRow(batch);
+    /// Consecutive rows of a batch, with their encoded size.
+    public record Part(ColumnBatch batch, int startRow, int endRow, long sizeBytes) {}
+
+    /// Divides `batch` into parts of at most `maxPartBytes`, or of one row. A repeated string can make the parts far
+    /// larger than the batch.
+    public static Iterator<Part> splitBatch(ColumnBatch batch, int maxPartBytes) {
+        long[] stringBytes = batch.sumStringLengthsByRow();
         long fixedRowBytes = batch.getVectors().stream()
                 .mapToLong(BatchCodec::getFixedValueBytes)
                 .sum();
@@ -36,7 +31,7 @@ public final class BatchCodec {
             private int endRow;
 
             @Override
-            protected @Nullable ByteBuffer computeNext() {
+            protected @Nullable Part computeNext() {
                 int startRow = endRow;
                 if (startRow == stringBytes.length) {
                     return endOfData();
@@ -46,33 +41,28 @@ public final class BatchCodec {
                     sizeBytes += fixedRowBytes + stringBytes[endRow++];
                 } while (endRow < stringBytes.length
                         && sizeBytes + fixedRowBytes + stringBytes[endRow] <= maxPartBytes);
-                memory.addBytes(sizeBytes);
-                boolean isWhole = endRow - startRow == stringBytes.length;
-                return encodeRows(
-                        isWhole ? batch : Vectors.gatherRows(batch, Vectors.createRange(startRow, endRow)), sizeBytes);
+                return new Part(batch, startRow, endRow, sizeBytes);
             }
         };
     }
 
-    private static ByteBuffer encodeRows(ColumnBatch batch, long sizeBytes) {
-        int rowCount = batch.getRowCount();
-        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(sizeBytes))
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(rowCount);
-        for (ColumnVector vector : batch.getVectors()) {
+    /// Writes `part` to a heap buffer.
+    public static void encodePart(Part part, ByteBuffer output) {
+        int rowCount = part.endRow() - part.startRow();
+        output.order(ByteOrder.LITTLE_ENDIAN).putInt(rowCount);
+        for (ColumnVector vector : part.batch().getVectors()) {
             output.put((byte) (vector.mayHaveNulls() ? 1 : 0));
-            for (int row = 0; vector.mayHaveNulls() && row < rowCount; row++) {
+            for (int row = part.startRow(); vector.mayHaveNulls() && row < part.endRow(); row++) {
                 output.put((byte) (vector.isNull(row) ? 1 : 0));
             }
             for (long[] words : getWordArrays(vector)) {
-                output.asLongBuffer().put(words, 0, rowCount);
+                output.asLongBuffer().put(words, part.startRow(), rowCount);
                 output.position(output.position() + Long.BYTES * rowCount);
             }
             if (vector instanceof StringVector strings) {
-                writeStrings(strings, rowCount, output);
+                writeStrings(strings, part.startRow(), part.endRow(), output);
             }
         }
-        return output.flip();
     }
 
     public static ColumnBatch decodeBatch(ByteBuffer encoded, List<DataType> types) {
@@ -111,11 +101,11 @@ public final class BatchCodec {
                         : (long) Long.BYTES * getWordArrays(vector).size());
     }
 
-    private static void writeStrings(StringVector strings, int rowCount, ByteBuffer output) {
+    private static void writeStrings(StringVector strings, int startRow, int endRow, ByteBuffer output) {
         StringDictionary dictionary = strings.getDictionary();
-        int bytesPosition = output.position() + Integer.BYTES * rowCount;
+        int bytesPosition = output.position() + Integer.BYTES * (endRow - startRow);
         int endOffset = 0;
-        for (int row = 0; row < rowCount; row++) {
+        for (int row = startRow; row < endRow; row++) {
             if (!strings.isNull(row)) {
                 int code = strings.getCodes()[row];
                 int length = dictionary.getLength(code);

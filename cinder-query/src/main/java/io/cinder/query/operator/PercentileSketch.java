@@ -1,0 +1,46 @@
+package io.cinder.query.operator;
+
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.schema.Values;
+import java.lang.foreign.MemorySegment;
+import org.apache.datasketches.tdigest.TDigestDouble;
+import org.jspecify.annotations.Nullable;
+
+/// Estimates a percentile of doubles with a t-digest.
+final class PercentileSketch implements Sketch {
+    /// The arrays for the centroids and for the unmerged values, at the library's default compression of 200.
+    private static final int SIZE_BYTES = 20 << 10;
+
+    private final TDigestDouble digest = new TDigestDouble();
+    private final double fraction;
+
+    PercentileSketch(double fraction) {
+        this.fraction = fraction;
+    }
+
+    @Override
+    public void addValue(ColumnVector values, int row) {
+        digest.update(Values.decodeDouble(((LongVector) values).getValues()[row]));
+    }
+
+    @Override
+    public void mergeState(byte[] state) {
+        digest.merge(TDigestDouble.heapify(MemorySegment.ofArray(state)));
+    }
+
+    @Override
+    public byte[] encodeState() {
+        return digest.toByteArray();
+    }
+
+    @Override
+    public @Nullable Double getEstimate() {
+        return digest.isEmpty() ? null : digest.getQuantile(fraction);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return SIZE_BYTES;
+    }
+}

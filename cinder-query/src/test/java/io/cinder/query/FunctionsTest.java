@@ -1,0 +1,108 @@
+package io.cinder.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// The functions that [DuckDbComparisonTest] cannot compare exactly.
+class FunctionsTest {
+    private static final int ROW_COUNT = 100_000;
+
+    private final SimulatedQueryCluster cluster = new SimulatedQueryCluster(1, SimulatedQueryCluster.CONFIG);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            YEARWEEK('1987-01-01') | 198652
+            YEARWEEK('2000-01-01') | 199952
+            YEARWEEK('2021-01-01', 1) | 202053
+            YEARWEEK('2024-12-30', 1) | 202501
+            STR_TO_DATE('01,5,2013', '%d,%m,%Y') | 2013-05-01
+            STR_TO_DATE('May 1, 2013', '%M %d, %Y') | 2013-05-01
+            STR_TO_DATE('20270108130405', '%Y%m%d%H%i%s') | 2027-01-08 13:04:05
+            STR_TO_DATE('1/8/99 1:04:05.25 pm', '%c/%e/%y %h:%i:%s.%f %p') | 1999-01-08 13:04:05.25
+            STR_TO_DATE('2027-01-08 12:30', '%Y-%m-%d %h:%i') | 2027-01-08 00:30:00
+            STR_TO_DATE('2027-01-08 23', '%Y-%m-%d %H') | 2027-01-08 23:00:00
+            STR_TO_DATE('2027-01-08 23:10:00', '%Y-%m-%d') | 2027-01-08
+            STR_TO_DATE('2027-02', '%Y-%m') | 2027-02-01
+            STR_TO_DATE('2027-02-30', '%Y-%m-%d') | NULL
+            STR_TO_DATE('2027-02-01 25', '%Y-%m-%d %H') | NULL
+            STR_TO_DATE('', '%Y') | NULL
+            """)
+    void computesDateFunction(String expression, String expected) {
+        assertThat(cluster.queryRows("SELECT " + expression)).containsExactly(expected);
+    }
+
+    @Test
+    void concatenatesGroupsInEachSyntax() {
+        loadTable(4);
+        assertThat(cluster.queryRows("""
+                SELECT GROUP_CONCAT(id ORDER BY id DESC SEPARATOR '; '), GROUP_CONCAT(DISTINCT id DIV 2, '' ORDER BY id DIV 2),
+                       GROUP_CONCAT(NULLIF(id, 1) ORDER BY MOD(id, 2) ASC, id DESC), GROUP_CONCAT(NULLIF(id, id)) FROM t""")).containsExactly("3; 2; 1; 0|01|2,0,3|NULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GROUP_CONCAT(id, id)",
+                "GROUP_CONCAT(id, 'a', 'b')",
+                "GROUP_CONCAT(DISTINCT id % 2 ORDER BY id)",
+                "GROUP_CONCAT(id ORDER BY 1)",
+                "PERCENTILE_APPROX(id)",
+                "PERCENTILE_APPROX(id, 2)",
+                "PERCENTILE_APPROX(id, id)",
+                "NDV(id) OVER ()",
+                "NTILE(0) OVER (ORDER BY id)"
+            })
+    void refusesInvalidCall(String call) {
+        loadTable(4);
+        assertThatThrownBy(() -> cluster.queryRows("SELECT " + call + " FROM t"))
+                .isInstanceOfSatisfying(
+                        CinderException.class,
+                        failure -> assertThat(failure.getCode()).isIn(ErrorCode.INVALID_QUERY, ErrorCode.UNSUPPORTED));
+    }
+
+    @Test
+    void estimatesExactlyForFewValues() {
+        loadTable(5);
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT NDV(id), NDV(IF(id > 1, '', NULL)), PERCENTILE_APPROX(id, 0.5), PERCENTILE_APPROX(id, 1, 2048) FROM t"))
+                .containsExactly("5|1|2.0|4.0");
+        assertThat(cluster.queryRows("SELECT NDV(id), PERCENTILE_APPROX(id, 0.5) FROM t WHERE id < 0"))
+                .containsExactly("0|NULL");
+    }
+
+    @Test
+    void estimatesWithinErrorBoundsAcrossNodes() {
+        loadTable(ROW_COUNT);
+        List<String> rows = cluster.queryRows("""
+                SELECT APPROX_COUNT_DISTINCT(id), NDV(CONCAT('a', id DIV 10)), PERCENTILE_APPROX(id, 0.5), PERCENTILE_APPROX(id, 0.99)
+                FROM t GROUP BY id % 2""");
+        assertThat(rows).hasSize(2).allSatisfy(row -> {
+            double[] values = Pattern.compile("\\|")
+                    .splitAsStream(row)
+                    .mapToDouble(Double::parseDouble)
+                    .toArray();
+            assertThat(values[0]).isCloseTo(50_000, within(1_250.0));
+            assertThat(values[1]).isCloseTo(10_000, within(250.0));
+            assertThat(values[2]).isCloseTo(50_000, within(1_000.0));
+            assertThat(values[3]).isCloseTo(99_000, within(100.0));
+        });
+    }
+
+    private void loadTable(int rowCount) {
+        cluster.tables.createTable("CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 8");
+        cluster.tables.loadRows(
+                "t", LongStream.range(0, rowCount).mapToObj(List::of).toList());
+    }
+}

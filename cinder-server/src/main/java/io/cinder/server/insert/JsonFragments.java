@@ -1,0 +1,65 @@
+package io.cinder.server.insert;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.AbstractIterator;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.Values;
+import io.cinder.sql.statement.InsertStatement;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The body of an `INSERT ... VALUES`: one line with a JSON object per row, with every value as a string and without
+/// the columns that take their default. Stored fingerprints cover these bytes, so this encoding must not change.
+final class JsonFragments extends AbstractIterator<ByteBuffer> {
+    private static final JsonFactory JSON =
+            new JsonFactoryBuilder().rootValueSeparator("\n").build();
+
+    private final List<Column> columns;
+    private final Iterator<List<@Nullable Object>> rows;
+
+    JsonFragments(List<Column> columns, Iterator<List<@Nullable Object>> rows) {
+        this.columns = columns;
+        this.rows = rows;
+    }
+
+    @Override
+    protected @Nullable ByteBuffer computeNext() {
+        if (!rows.hasNext()) {
+            return endOfData();
+        }
+        var fragment = new ByteArrayOutputStream();
+        try (JsonGenerator json = JSON.createGenerator(fragment)) {
+            while (rows.hasNext() && fragment.size() < StatementPush.FRAGMENT_BYTES) {
+                writeRow(json, rows.next());
+            }
+            if (rows.hasNext()) {
+                json.writeRaw('\n');
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return ByteBuffer.wrap(fragment.toByteArray());
+    }
+
+    private void writeRow(JsonGenerator json, List<@Nullable Object> row) throws IOException {
+        json.writeStartObject();
+        for (int index = 0; index < columns.size(); index++) {
+            String name = columns.get(index).name();
+            Object value = row.get(index);
+            switch (value) {
+                case null -> json.writeNullField(name);
+                case InsertStatement.ColumnDefault _ -> {}
+                case Boolean flag -> json.writeStringField(name, flag ? "1" : "0");
+                default -> json.writeStringField(name, Values.formatValue(value));
+            }
+        }
+        json.writeEndObject();
+    }
+}
