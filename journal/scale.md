@@ -128,10 +128,10 @@ machine used 57 GB beside the data, and the run was stopped with 1 GB left. It f
 
 ## Questions that need several machines
 
-None has been answered.
+On one machine, all nodes share the same cores, page cache and loopback interface. So it cannot answer these:
 
-1. Does push throughput grow with machines, by at least 80% of linear?
-2. What is the day's p99 on 240 nodes for 20 minutes, when each node has its own cores, memory and fsync?
+1. Does push throughput grow with machines, by at least 80% of linear? The smallest cluster has 3 data machines, so a
+   factor of 4 needs 12. Their processors may differ, so the control is the same 12 machines as four separate clusters.
+2. Do the promises hold when hosts are partitioned, and when they lose the writes that they have not synced?
 3. Does the 600 ms election timeout hold with real network delay, and with a disk per coordinator?
-4. What do real partitions and power loss do? Only the simulation covers them.
-5. How long does rebuilding a rack take when the network limits it, and what does it cost the pushes?
+4. How long does rebuilding a rack take when the network limits it, and what does it cost the pushes?

@@ -103,7 +103,8 @@ record ClusterState(
         routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
-        new AssignmentReader(store, tablets, versions, bindingRecords).registerHandlers(handlers);
+        new AssignmentReader(store, catalog, tablets, versions, bindingRecords, config.assignmentPageSize())
+                .registerHandlers(handlers);
         new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);
 
         return new ClusterState(

@@ -136,7 +136,7 @@ public final class Coordinator {
 
         @Override
         public void startEpoch(long logIndex) {
-            state.processor().applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
+            state.processor().applyOfflineCommands(logIndex, List.of(new EpochRecovery.StartEpoch()));
         }
 
         @Override

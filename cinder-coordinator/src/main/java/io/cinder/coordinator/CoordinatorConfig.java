@@ -11,6 +11,7 @@ import java.time.Duration;
 /// @param tabletRemovalDelay how long dropped and moved replicas stay readable; at least the query timeout
 /// @param historyRetention how long the full record of a closed transaction stays
 /// @param publishFeedBytes the heap for recent publish events
+/// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments ends
 public record CoordinatorConfig(
         Duration taskInterval,
         Duration nodeTimeout,
@@ -18,7 +19,8 @@ public record CoordinatorConfig(
         int maxIncomingReplicasPerNode,
         Duration tabletRemovalDelay,
         Duration historyRetention,
-        int publishFeedBytes) {
+        int publishFeedBytes,
+        int assignmentPageSize) {
     public static final CoordinatorConfig DEFAULT = new CoordinatorConfig(
             // Half a heartbeat interval.
             Duration.ofMillis(250),
@@ -33,5 +35,7 @@ public record CoordinatorConfig(
             // Long enough to investigate a load after a weekend.
             Duration.ofDays(7),
             // 18 s of 40,000 loads a minute on 32 tablets each, which exceeds the node timeout.
-            32 << 20);
+            32 << 20,
+            // About 300 KB, and a few milliseconds of the event loop. Most nodes need one page.
+            10_000);
 }

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.CommandProcessor;
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.ClusterIdentity;
+import java.util.List;
 import java.util.Optional;
 
 /// The replicated state without any service above it, for recovery of a stopped coordinator. It is for one thread.
@@ -18,6 +20,11 @@ public final class OfflineStateMachine implements StateMachine {
         reloadState();
     }
 
+    /// Applies `commands` as the next entry. Returns their responses, or throws the first refusal.
+    public List<Object> applyCommands(List<? extends Command<?>> commands) {
+        return processor.applyOfflineCommands(processor.getStore().getLogIndex() + 1, commands);
+    }
+
     @Override
     public Object applyEntry(long logIndex, byte[] entry) {
         return processor.applyEntry(logIndex, entry);
@@ -25,7 +32,7 @@ public final class OfflineStateMachine implements StateMachine {
 
     @Override
     public void startEpoch(long logIndex) {
-        processor.applyOfflineCommand(logIndex, new EpochRecovery.StartEpoch());
+        processor.applyOfflineCommands(logIndex, List.of(new EpochRecovery.StartEpoch()));
     }
 
     @Override

@@ -58,7 +58,8 @@ final class CoordinatorFixture {
             2,
             Duration.ofSeconds(5),
             Duration.ofSeconds(60),
-            30_000);
+            30_000,
+            5_000);
 
     final Simulation simulation = new Simulation(1);
     final ScriptedGroup group = new ScriptedGroup(simulation, CONFIG);

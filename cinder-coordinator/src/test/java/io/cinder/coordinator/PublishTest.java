@@ -1,6 +1,7 @@
 package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.id.TabletId;
@@ -9,6 +10,7 @@ import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadAssignmentPage;
 import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
@@ -18,6 +20,7 @@ import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.CommitTransaction;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +95,26 @@ class PublishTest {
         assertThat(cluster.call(new ResolvePendingParts(List.of(committedPart, openPart, unallocatedPart)))
                         .closedParts())
                 .containsExactly(new ResolvePendingParts.ClosedPart(committedPart, 1));
+    }
+
+    @Test
+    void returnsEachAssignmentOnceAcrossPagesUntilCatalogChanges() {
+        int initialCount = node.readAssignments().assignments().size();
+        cluster.commitLoad(cluster.createTable("wide_1", 4096), null, 0);
+        cluster.commitLoad(cluster.createTable("wide_2", 4096), null, 0);
+
+        ReadNodeAssignments.Response first = node.readAssignments();
+        var request = new ReadAssignmentPage(node.getId(), 0, first.nextTabletId(), first.logIndex());
+        ReadNodeAssignments.Response all = first.addPage(cluster.call(request));
+
+        assertThat(first.assignments()).hasSizeLessThan(CoordinatorFixture.CONFIG.assignmentPageSize());
+        assertThat(all.nextTabletId()).isNull();
+        assertThat(Set.copyOf(all.assignments()))
+                .hasSameSizeAs(all.assignments())
+                .hasSize(initialCount + 2 * 4096);
+
+        cluster.createTable("later", 1);
+        assertThatThrownBy(() -> cluster.call(request)).hasMessageContaining("The catalog has changed");
     }
 
     @Test

@@ -237,7 +237,8 @@ final class FakeCoordinator {
                 createAssignments(tabletVersions.keySet()),
                 List.of(),
                 request.dataEpoch() == cluster.epoch() ? Map.of() : sharedVersions,
-                retainedCommits.isEmpty() ? 0 : retainedCommits.firstKey());
+                retainedCommits.isEmpty() ? 0 : retainedCommits.firstKey(),
+                null);
     }
 
     private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 /// `cinder bench`. A wrong answer fails the command; a missed target is only reported.
 @Command(
         name = "bench",
-        subcommands = ControlPlaneCommand.class,
+        subcommands = {ControlPlaneCommand.class, FillLabelsCommand.class},
         description =
                 "Measure pushes and queries, and check every answer. Without --dir or --url, it starts a temporary cluster. The last line of output is JSON.")
 public final class BenchCommand extends BaseCommand {

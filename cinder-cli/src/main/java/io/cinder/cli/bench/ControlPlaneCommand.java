@@ -6,20 +6,24 @@ import io.cinder.cli.cluster.ClusterOptions;
 import io.cinder.cli.cluster.DiskState;
 import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.cluster.ProcessLifetime;
 import io.cinder.cli.cluster.ProcessStatistics;
 import io.cinder.cli.cluster.TemporaryCluster;
 import io.cinder.cli.control.ControlTraffic;
+import io.cinder.cli.control.LabelFill;
 import io.cinder.cli.control.NodeFleet;
+import io.cinder.cli.control.SampledLabel;
 import io.cinder.cli.support.BaseCommand;
-import io.cinder.cli.support.Directories;
 import io.cinder.cli.support.Waits;
 import io.cinder.cli.workload.RequestSamples;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -29,9 +33,10 @@ import picocli.CommandLine.Option;
         description =
                 "Measure real coordinators under lightweight nodes, which use the real protocol and store no rows.")
 final class ControlPlaneCommand extends BaseCommand {
+    static final int DEFAULT_HEAP_MEBIBYTES = 1_024;
+
     private static final int MAX_LOAD_P99_MILLIS = 50;
     private static final int MAX_FAILOVER_MILLIS = 2_000;
-    private static final double MAX_SLOWDOWN_WITH_LABELS = 1.5;
 
     /// Longer than the timeout after which a new leader would declare nodes dead.
     private static final Duration FAILOVER_WINDOW = Duration.ofSeconds(12);
@@ -71,17 +76,24 @@ final class ControlPlaneCommand extends BaseCommand {
     Duration duration = Duration.ZERO;
 
     @Option(
-            names = "--labels",
-            paramLabel = "COUNT",
+            names = "--dir",
+            paramLabel = "DIR",
             description =
-                    "Commit this many labels at saturation, then measure again and restart a coordinator with an empty disk.")
-    long labelCount;
+                    "Start the coordinators that 'cinder bench fill-labels' created there, with their own settings.")
+    @Nullable
+    Path directory;
+
+    @Option(
+            names = "--disk",
+            paramLabel = "own|empty",
+            description = "Disk with which the killed leader restarts. Default: own.")
+    DiskState diskState = DiskState.OWN;
 
     @Option(
             names = "--coordinator-heap-mb",
             paramLabel = "MIB",
             description = "Heap of each coordinator. Default: ${DEFAULT-VALUE}.")
-    int heapMebibytes = 1_024;
+    int heapMebibytes = DEFAULT_HEAP_MEBIBYTES;
 
     @Option(names = "--jvm-option", paramLabel = "FLAG", description = "Extra JVM flag for the coordinators.")
     List<String> jvmOptions = new ArrayList<>();
@@ -99,21 +111,48 @@ final class ControlPlaneCommand extends BaseCommand {
                 IntStream.of(replicaCount, tableCount, bucketCount, loadsPerSecond)
                         .allMatch(value -> value > 0),
                 "--replicas, --tables, --buckets and --rate must be positive");
+        checkArgument(diskState != DiskState.OLD, "--disk must be own or empty");
+        if (directory != null) {
+            LocalCluster cluster = LocalCluster.open(directory, ProcessLifetime.ATTACHED);
+            LabelFill fill = LabelFill.readFrom(directory);
+            report.addCount("oldLabelCount", fill.labelCount());
+            try {
+                cluster.start();
+                return runBenchmark(cluster, fill.sampleLabels());
+            } finally {
+                cluster.killAll();
+            }
+        }
         var options = new ClusterOptions();
         options.nodeCount = 0;
         options.coordinatorCount = coordinatorCount;
         options.coordinatorHeapMebibytes = heapMebibytes;
         options.jvmOptions = jvmOptions;
-        getErrorOutput().printf("Starting %d lightweight nodes and creating %d replicas...%n", nodeCount, replicaCount);
-        try (var temporary = TemporaryCluster.start(options);
-                var fleet = new NodeFleet()) {
-            fleet.startNodes(temporary.getCluster(), nodeCount);
-            return temporary.runKeepingFailure(() -> runBenchmark(temporary.getCluster(), fleet), getErrorOutput());
+        try (var temporary = TemporaryCluster.start(options)) {
+            return temporary.runKeepingFailure(() -> runBenchmark(temporary.getCluster(), List.of()), getErrorOutput());
         }
     }
 
-    private int runBenchmark(LocalCluster cluster, NodeFleet fleet) {
-        var traffic = new ControlTraffic(fleet, tableCount, bucketCount, replicaCount);
+    private int runBenchmark(LocalCluster cluster, List<SampledLabel> oldLabels) {
+        getErrorOutput().printf("Starting %d lightweight nodes and creating %d replicas...%n", nodeCount, replicaCount);
+        try (var fleet = new NodeFleet()) {
+            fleet.startNodes(cluster, nodeCount);
+            var traffic = new ControlTraffic(fleet, tableCount, bucketCount, replicaCount);
+            measureFigures(cluster, fleet, traffic);
+
+            List<SampledLabel> labels = new ArrayList<>(oldLabels);
+            labels.addAll(traffic.copySampledLabels());
+            long forgottenCount = traffic.countForgottenLabels(labels);
+            report.addCount("retriedLabelCount", labels.size());
+            report.addExpectingZero("wrongAnswerCount", forgottenCount);
+            report.printTo(getOutput());
+            return forgottenCount == 0 ? 0 : 1;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private void measureFigures(LocalCluster cluster, NodeFleet fleet, ControlTraffic traffic) {
         long nodesVersion = fleet.readNodesVersion();
         getErrorOutput().println("Warming up, then measuring latency and failover...");
         var _ = runSteady(traffic);
@@ -121,37 +160,17 @@ final class ControlPlaneCommand extends BaseCommand {
         report.addSetting("scenario", "control-plane");
         report.addCount("nodeCount", nodeCount);
         report.addCount("replicaCount", replicaCount);
-        double loadP99Millis = reportSteadyState(cluster, traffic);
-        double failoverMillis = measureFailoverMillis(cluster, traffic, DiskState.OWN);
-        report.addWithMaximum("failoverMs", failoverMillis, MAX_FAILOVER_MILLIS);
+        reportSteadyState(cluster, traffic);
+        report.addWithMaximum("failoverMs", measureFailoverMillis(cluster, traffic), MAX_FAILOVER_MILLIS);
         report.addExpectingZero(
                 "resynchronizationCount", (long) fleet.countResynchronizations() - initialResynchronizationCount);
         report.addExpectingZero("nodeStateChanged", fleet.readNodesVersion() == nodesVersion ? 0 : 1);
-        report.addFigure("restartSeconds", measureRestartSeconds(cluster, traffic));
+        reportRestart(cluster, traffic);
         reportSaturation(traffic);
-        if (labelCount > 0) {
-            report.addCount("labelCount", labelCount);
-            report.addFigure(
-                    "coordinatorDiskMb",
-                    Directories.getSizeBytes(cluster.findLeader().getDataDirectory()) / 1e6);
-            report.addWithMaximum(
-                    "loadP99WithLabelsMs",
-                    runSteady(traffic).loads().getPercentileMillis(99),
-                    MAX_SLOWDOWN_WITH_LABELS * loadP99Millis);
-            report.addWithMaximum(
-                    "failoverWithLabelsMs",
-                    measureFailoverMillis(cluster, traffic, DiskState.EMPTY),
-                    MAX_SLOWDOWN_WITH_LABELS * failoverMillis);
-            report.addFigure("emptyRestartSeconds", measureRestartSeconds(cluster, traffic));
-        }
         report.addFigure("peakResidentMb", cluster.getPeakResidentBytes() / 1e6);
-        long forgottenCount = traffic.countForgottenLabels();
-        report.addExpectingZero("wrongAnswerCount", forgottenCount);
-        report.printTo(getOutput());
-        return forgottenCount == 0 ? 0 : 1;
     }
 
-    private double reportSteadyState(LocalCluster cluster, ControlTraffic traffic) {
+    private void reportSteadyState(LocalCluster cluster, ControlTraffic traffic) {
         long leaderPid = cluster.findLeader().getPid();
         long ownPid = ProcessHandle.current().pid();
         double leaderCpuSeconds = ProcessStatistics.getCpuSeconds(leaderPid);
@@ -168,17 +187,14 @@ final class ControlPlaneCommand extends BaseCommand {
         report.addFigure("loadP50Ms", loads.getPercentileMillis(50));
         report.addWithMaximum("loadP99Ms", loads.getPercentileMillis(99), MAX_LOAD_P99_MILLIS);
         report.addFigure("snapshotP99Ms", samples.snapshots().getPercentileMillis(99));
-        return loads.getPercentileMillis(99);
     }
 
     private void reportSaturation(ControlTraffic traffic) {
         getErrorOutput().println("Committing at saturation...");
-        long endNanos = System.nanoTime() + duration.toNanos();
-        LongPredicate shouldContinue = count -> labelCount > 0 ? count < labelCount : System.nanoTime() < endNanos;
         traffic.runDuring(
                 0,
                 snapshotsPerSecond,
-                () -> report.addFigure("saturationLoadsPerSecond", traffic.runAtSaturation(shouldContinue)));
+                () -> report.addFigure("saturationLoadsPerSecond", traffic.runAtSaturation(duration)));
     }
 
     private ControlTraffic.Samples runSteady(ControlTraffic traffic) {
@@ -186,7 +202,7 @@ final class ControlPlaneCommand extends BaseCommand {
     }
 
     /// Kills the leader under load, and returns the longest time without a commit.
-    private double measureFailoverMillis(LocalCluster cluster, ControlTraffic traffic, DiskState diskState) {
+    private double measureFailoverMillis(LocalCluster cluster, ControlTraffic traffic) {
         LocalProcess leader = cluster.findLeader();
         Runnable fault = () -> {
             Waits.sleepFor(Duration.ofSeconds(1));
@@ -198,9 +214,11 @@ final class ControlPlaneCommand extends BaseCommand {
                 .getLongestGapMillis();
     }
 
-    private double measureRestartSeconds(LocalCluster cluster, ControlTraffic traffic) {
+    private void reportRestart(LocalCluster cluster, ControlTraffic traffic) {
         long startNanos = System.nanoTime();
-        traffic.runDuring(loadsPerSecond, snapshotsPerSecond, cluster::start);
-        return Waits.getSecondsSince(startNanos);
+        RequestSamples loads = traffic.runDuring(loadsPerSecond, snapshotsPerSecond, cluster::start)
+                .loads();
+        report.addFigure("restartSeconds", Waits.getSecondsSince(startNanos));
+        report.addFigure("restartLoadP99Ms", loads.getPercentileMillis(99));
     }
 }

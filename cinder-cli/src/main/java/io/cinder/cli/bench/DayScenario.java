@@ -6,6 +6,7 @@ import io.cinder.cli.history.HistoryFile;
 import io.cinder.cli.support.TaskGroup;
 import io.cinder.cli.support.Waits;
 import io.cinder.cli.verify.FaultKind;
+import io.cinder.cli.verify.VerifiedCluster;
 import io.cinder.cli.verify.Verifier;
 import io.cinder.cli.workload.BodyFormat;
 import io.cinder.cli.workload.ColdTable;
@@ -36,7 +37,7 @@ record DayScenario(BenchContext context) {
     void run() {
         new ColdTable(context.database(), context.options().coldReplicaCount).createAndFill();
         var verifier = new Verifier(
-                context.requireLocalCluster(),
+                VerifiedCluster.of(context.requireLocalCluster()),
                 context.options().seed,
                 context.options().kafkaBrokers,
                 context.progressOutput());
@@ -90,6 +91,8 @@ record DayScenario(BenchContext context) {
                 "worstFaultPushP99Ms",
                 Arrays.stream(windowP99Millis).max().orElse(Double.NaN),
                 MAX_FAULT_PUSH_P99_MILLIS);
+        report.addFigure("pushMaxMs", pushes.getPercentileMillis(100));
+        report.addFigure("queryP50Ms", traffic.getQueries().getPercentileMillis(50));
         report.addFigure("queryP99Ms", traffic.getQueries().getPercentileMillis(99));
         context.reportPeakMemory();
     }

@@ -8,7 +8,6 @@ import io.cinder.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /// Records the classes that a node uses in a class data sharing archive, which all nodes of a machine then map
 /// instead of each parsing and storing its own copy.
@@ -24,17 +23,15 @@ final class ClassArchive {
         var options = new ClusterOptions();
         options.nodeCount = 1;
         options.coordinatorCount = 1;
-        options.jvmOptions.addAll(JvmOptions.SMALL_FOOTPRINT_FLAGS);
         try (var temporary = TemporaryCluster.create(options)) {
             LocalCluster cluster = temporary.getCluster();
-            Path jvmOptionsFile = ProcessFiles.of(
-                            cluster.getDirectory(),
-                            cluster.getNodes().getFirst().getName())
-                    .jvmOptionsFile();
+            ClusterFile.Entry node = cluster.getNodes().getFirst().getEntry();
+            // The archive is valid only for the flags with which it was recorded.
+            options.smallFootprint = true;
             Files.writeString(
-                    jvmOptionsFile,
-                    JvmOptions.formatLine("-XX:ArchiveClassesAtExit=" + getPath(clusterDirectory)),
-                    StandardOpenOption.APPEND);
+                    ProcessFiles.of(cluster.getDirectory(), node.name()).jvmOptionsFile(),
+                    JvmOptions.formatArgumentFile(node, options, clusterDirectory)
+                            .replace("-XX:SharedArchiveFile=", "-XX:ArchiveClassesAtExit="));
             cluster.start();
             runWorkload(cluster.getClientConfig());
             cluster.stop();

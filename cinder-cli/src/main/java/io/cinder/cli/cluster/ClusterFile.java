@@ -22,6 +22,11 @@ record ClusterFile(String user, String password, List<Entry> processes) {
             int httpPort,
             @Nullable Integer mysqlPort,
             String dataDirectory) {
+        /// Returns the number in the name, which counts from 1 within the role.
+        int parseNumber() {
+            return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
+        }
+
         Entry withPid(long newPid) {
             return new Entry(name, role, newPid, httpPort, mysqlPort, dataDirectory);
         }

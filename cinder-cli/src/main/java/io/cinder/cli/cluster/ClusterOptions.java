@@ -37,8 +37,14 @@ public final class ClusterOptions {
     @Option(
             names = "--small-footprint",
             description =
-                    "Give each node a 128 MiB heap, few threads and shared classes, so that hundreds fit on one machine.")
+                    "Give each node a heap of at most 128 MiB, few threads and shared classes, so that hundreds fit on one machine.")
     public boolean smallFootprint;
+
+    @Option(
+            names = "--query-nodes",
+            paramLabel = "COUNT",
+            description = "With --small-footprint: the first nodes get a 512 MiB heap and the optimizing compiler, to merge the results of large queries.")
+    public int queryNodeCount;
 
     @Option(
             names = "--node-heap-mb",

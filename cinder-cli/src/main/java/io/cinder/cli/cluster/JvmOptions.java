@@ -16,14 +16,24 @@ import java.util.stream.Collectors;
 /// Chooses the JVM flags of servers that share a machine. The JVM's defaults assume that it has the machine alone.
 final class JvmOptions {
     /// Fewer threads and less native memory, at the cost of peak speed and longer collection pauses.
-    static final List<String> SMALL_FOOTPRINT_FLAGS = List.of(
+    private static final List<String> SMALL_FOOTPRINT_FLAGS = List.of(
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=1",
             ClusterOptions.QUICK_COMPILER_FLAG,
             "-XX:ReservedCodeCacheSize=32m",
+            // The heap starts small and shrinks again, so only the nodes that need a large one have it.
+            "-Xms32m",
+            "-Xmn16m",
+            "-XX:MinHeapFreeRatio=25",
+            "-XX:MaxHeapFreeRatio=35",
+            "-XX:-ShrinkHeapInSteps",
+            "-XX:TrimNativeHeapInterval=10000",
             "-XX:+UnlockDiagnosticVMOptions",
             // Mapping the class archive at a random address would give each process a private copy of it.
             "-XX:ArchiveRelocationMode=0");
+
+    private static final List<String> QUERY_NODE_FLAGS =
+            List.of("-Xmx512m", "-Xms128m", "-Xmn64m", "-XX:TieredStopAtLevel=4", "-XX:ReservedCodeCacheSize=128m");
 
     private static final int SMALL_HEAP_MEBIBYTES = 128;
     private static final int MIN_NODE_HEAP_MEBIBYTES = 512;
@@ -42,19 +52,17 @@ final class JvmOptions {
         if (process.role() == ProcessRole.COORDINATOR) {
             flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
         } else if (options.smallFootprint) {
-
             flags.addAll(SMALL_FOOTPRINT_FLAGS);
             flags.add("-XX:SharedArchiveFile=" + ClassArchive.getPath(clusterDirectory));
-            flags.addAll(formatHeapFlags(Objects.requireNonNullElse(options.nodeHeapMebibytes, SMALL_HEAP_MEBIBYTES)));
+            flags.add("-Xmx" + Objects.requireNonNullElse(options.nodeHeapMebibytes, SMALL_HEAP_MEBIBYTES) + "m");
+            if (process.parseNumber() <= options.queryNodeCount) {
+                flags.addAll(QUERY_NODE_FLAGS);
+            }
         } else {
-
             flags.addAll(chooseCollectorFlags(getNodeHeapMebibytes(options), options));
-        }
-        options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
-
-        if (process.role() == ProcessRole.NODE) {
             flags.add("--add-modules=jdk.incubator.vector");
         }
+        options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
         return flags.stream().map(JvmOptions::formatLine).collect(Collectors.joining());
     }
 
@@ -69,12 +77,12 @@ final class JvmOptions {
         }
     }
 
-    static String formatLine(String flag) {
+    private static String formatLine(String flag) {
         return '"' + flag.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n";
     }
 
     private static List<String> chooseCollectorFlags(int heapMebibytes, ClusterOptions options) {
-        List<String> flags = new ArrayList<>(formatHeapFlags(heapMebibytes));
+        List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes / 2 + "m"));
         // An array of half a region or more bypasses the young generation, and load buffers have megabytes.
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
@@ -87,10 +95,6 @@ final class JvmOptions {
                 Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
         flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));
         return flags;
-    }
-
-    private static List<String> formatHeapFlags(int heapMebibytes) {
-        return List.of("-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes / 2 + "m");
     }
 
     private static int getNodeHeapMebibytes(ClusterOptions options) {

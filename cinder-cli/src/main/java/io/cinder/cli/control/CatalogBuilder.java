@@ -28,16 +28,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /// Creates tables with daily partitions through a [NodeFleet]. Every call blocks.
 final class CatalogBuilder {
-    private static final String DATABASE = "control_plane";
     private static final int REPLICA_COUNT = 3;
 
     /// Keeps the command that creates them within a few milliseconds.
     private static final int PARTITIONS_PER_COMMAND = 16;
 
+    private final String databaseName = "control_plane_" + System.currentTimeMillis();
     private final NodeFleet fleet;
     private final int bucketCount;
 
@@ -48,7 +49,7 @@ final class CatalogBuilder {
 
     /// Creates at least `totalReplicaCount` replicas, and returns the newest partition of each table.
     List<LoadTarget> createTables(int tableCount, int totalReplicaCount) {
-        fleet.callLeader(new CreateDatabase(UUID.randomUUID(), DATABASE, false));
+        fleet.callLeader(new CreateDatabase(UUID.randomUUID(), databaseName, false));
         var schema = new TableSchema(
                 LoadTarget.SCHEMA_VERSION,
                 List.of(new Column(0, "sale_date", DataType.DATE, false)),
@@ -59,13 +60,14 @@ final class CatalogBuilder {
         for (int index = 0; index < tableCount; index++) {
             fleet.callLeader(new CreateTable(
                     UUID.randomUUID(),
-                    DATABASE,
+                    databaseName,
                     new TableDefinition("table_" + index, schema, REPLICA_COUNT, Map.of()),
                     false));
         }
         ReadSnapshot.Response metadata = fleet.callLeader(new ReadSnapshot(0, 0, List.of()));
         int partitionCount = Math.ceilDiv(totalReplicaCount, tableCount * bucketCount * REPLICA_COUNT);
-        return requireNonNull(metadata.catalog()).tables().stream()
+        return IntStream.range(0, tableCount)
+                .mapToObj(index -> requireNonNull(metadata.catalog()).getTable(databaseName, "table_" + index))
                 .map(table -> createTarget(table.id(), createPartitions(table.id(), partitionCount), metadata))
                 .toList();
     }

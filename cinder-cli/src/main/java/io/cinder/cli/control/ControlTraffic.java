@@ -6,14 +6,10 @@ import io.cinder.cli.workload.RequestSample;
 import io.cinder.cli.workload.RequestSamples;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.Label;
-import io.cinder.core.id.TransactionId;
-import io.cinder.protocol.transaction.BeginTransaction;
-import io.cinder.protocol.transaction.CommittedLoad;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,15 +24,10 @@ public final class ControlTraffic {
     /// Enough to fill the log entries that the leader has in flight.
     private static final int MAX_IN_FLIGHT_COUNT = 4_000;
 
-    /// A prime, so that the sampled labels come from all nodes.
-    private static final int LABEL_SAMPLE_INTERVAL = 9_973;
-
-    private static final int SOURCE_COUNT = 4_600;
-
     private final NodeFleet fleet;
     private final List<LoadTarget> targets;
     private final AtomicLong labelCount = new AtomicLong();
-    private final Map<Label, TransactionId> sampledCommits = new ConcurrentHashMap<>();
+    private final Queue<SampledLabel> sampledLabels = new ConcurrentLinkedQueue<>();
 
     public record Samples(RequestSamples loads, RequestSamples snapshots) {}
 
@@ -63,36 +54,37 @@ public final class ControlTraffic {
         return new Samples(new RequestSamples(List.copyOf(loads)), new RequestSamples(List.copyOf(snapshots)));
     }
 
-    /// Commits as fast as the coordinators allow while `shouldContinue` accepts the count so far, and returns the
-    /// loads per second.
-    public double runAtSaturation(LongPredicate shouldContinue) {
+    /// Commits as fast as the coordinators allow, and returns the loads per second.
+    public double runAtSaturation(Duration duration) {
         long startNanos = System.nanoTime();
-        long loadCount = sendRequests(shouldContinue, index -> fleet.callNode(index, this::commitLoad));
-        return loadCount * 1e9 / (System.nanoTime() - startNanos);
+        long loadCount = sendRequests(
+                _ -> System.nanoTime() - startNanos < duration.toNanos(),
+                index -> fleet.callNode(index, this::commitLoad));
+        return loadCount / Waits.getSecondsSince(startNanos);
     }
 
-    /// Retries a sample of all committed labels, and counts those that do not get their original transaction.
-    public long countForgottenLabels() {
-        return sampledCommits.entrySet().stream()
-                .filter(commit -> {
-                    BeginTransaction.Response response = fleet.callNode(
-                                    0, node -> node.beginLoad(targets.getFirst().tableId(), commit.getKey()))
-                            .join();
-                    return !(response instanceof BeginTransaction.LabelCommitted(CommittedLoad load)
-                            && load.transactionId().equals(commit.getValue()));
-                })
-                .count();
+    public List<SampledLabel> copySampledLabels() {
+        return List.copyOf(sampledLabels);
     }
 
-    private CompletableFuture<TransactionId> commitLoad(LightweightNode node) {
+    /// Retries `labels`, and counts those that do not get their original transaction.
+    public long countForgottenLabels(List<SampledLabel> labels) {
+        var forgottenCount = new AtomicLong();
+        var _ = sendRequests(
+                index -> index < labels.size(),
+                index -> fleet.callNode(index, labels.get((int) index)::checkDeduplication)
+                        .thenAccept(deduplicated -> forgottenCount.addAndGet(deduplicated ? 0 : 1)));
+        return forgottenCount.get();
+    }
+
+    private CompletableFuture<Void> commitLoad(LightweightNode node) {
         long number = labelCount.getAndIncrement();
-        // Many sources write at once, so consecutive labels are far apart in the store's order.
-        var label = new Label("store-" + number % SOURCE_COUNT + "-batch-" + number);
-        return node.commitLoad(drawTarget(), label).thenApply(transactionId -> {
-            if (number % LABEL_SAMPLE_INTERVAL == 0) {
-                sampledCommits.put(label, transactionId);
+        Label label = LoadTarget.createLabel(number);
+        LoadTarget target = drawTarget();
+        return node.commitLoad(target, label).thenAccept(transactionId -> {
+            if (number % SampledLabel.INTERVAL == 0) {
+                sampledLabels.add(new SampledLabel(target.tableId(), label, transactionId));
             }
-            return transactionId;
         });
     }
 

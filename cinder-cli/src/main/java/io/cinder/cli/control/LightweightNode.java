@@ -11,7 +11,9 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.metadata.ReadSnapshot;
@@ -64,7 +66,17 @@ final class LightweightNode implements PublishSubscriber.Applier {
         var coordinator = new RetryingCoordinatorClient(environment, rpc, coordinatorAddresses);
         var metadata = new CachingMetadataClient(environment.scheduler(), coordinator);
         return coordinator
-                .call(new RegisterNode(UUID.randomUUID(), null, name, rpc.getLocalAddress(), 0, name, 0), TIMEOUT)
+                .call(new GetIncarnationNumber(name), TIMEOUT)
+                .thenCompose(newest -> coordinator.call(
+                        new RegisterNode(
+                                UUID.randomUUID(),
+                                null,
+                                name,
+                                rpc.getLocalAddress(),
+                                0,
+                                name,
+                                newest.incarnationNumber()),
+                        TIMEOUT))
                 .thenApply(response -> new NodeContext(
                         environment,
                         response.incarnation(),
@@ -77,6 +89,10 @@ final class LightweightNode implements PublishSubscriber.Applier {
 
     Scheduler getScheduler() {
         return context.environment().scheduler();
+    }
+
+    NodeIncarnation getIncarnation() {
+        return context.incarnation();
     }
 
     int getAssignmentReadCount() {
@@ -96,14 +112,13 @@ final class LightweightNode implements PublishSubscriber.Applier {
     }
 
     CompletableFuture<BeginTransaction.Response> beginLoad(TableId tableId, @Nullable Label label) {
-        return callLeader(new BeginTransaction(
-                context.incarnation(),
-                ++requestCount,
-                tableId,
-                label,
-                UserAccount.ROOT_NAME,
-                TIMEOUT,
-                LoadSource.PUSH));
+        return callLeader(createBegin(getIncarnation(), ++requestCount, tableId, label));
+    }
+
+    static BeginTransaction createBegin(
+            NodeIncarnation loader, long requestNumber, TableId tableId, @Nullable Label label) {
+        return new BeginTransaction(
+                loader, requestNumber, tableId, label, UserAccount.ROOT_NAME, TIMEOUT, LoadSource.PUSH);
     }
 
     /// Begins and commits a load with a new label.

@@ -19,6 +19,16 @@ record LoadTarget(
         long catalogVersion,
         long nodesVersion) {
     static final int SCHEMA_VERSION = 1;
+    private static final int SOURCE_COUNT = 4_600;
+
+    /// Many sources write at once, so consecutive labels are far apart in the store's order.
+    static Label createLabel(long number) {
+        return new Label("store-" + number % SOURCE_COUNT + "-batch-" + number);
+    }
+
+    LoadTarget withoutTablets() {
+        return new LoadTarget(tableId, List.of(), List.of(), logIndex, catalogVersion, nodesVersion);
+    }
 
     CommitTransaction createCommit(TransactionId transactionId, Label label) {
         // Real fingerprints are hashes, which the label store cannot compress.

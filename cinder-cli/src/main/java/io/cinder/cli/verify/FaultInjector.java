@@ -36,11 +36,11 @@ final class FaultInjector {
     private final RandomGenerator random;
     private final Consumer<String> onFault;
 
-    FaultInjector(VerifyContext context, RandomGenerator random, Consumer<String> onFault) {
+    FaultInjector(VerifyContext context, LocalCluster cluster, RandomGenerator random, Consumer<String> onFault) {
         this.context = context;
+        this.cluster = cluster;
         this.random = random;
         this.onFault = onFault;
-        cluster = context.getCluster();
     }
 
     /// Starts faults until `duration` has passed, and returns when the cluster has recovered from the last.

@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 
 /// One client that keeps a file load of many splits running. Some of its files end with an invalid row.
-record FileLoadWorkload(VerifyContext context) implements Workload {
+record FileLoadWorkload(VerifyContext context, Path importDirectory) implements Workload {
     private static final int SPLIT_COUNT = 12;
     private static final double INVALID_PROBABILITY = 0.15;
 
@@ -28,8 +28,8 @@ record FileLoadWorkload(VerifyContext context) implements Workload {
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
         clients.startTask(() -> {
-            try (var client = new CinderClient(
-                    context.getCluster().getClientConfig().withTimeouts(TIMEOUT, TIMEOUT.multipliedBy(3)))) {
+            try (var client =
+                    new CinderClient(context.getClientConfig().withTimeouts(TIMEOUT, TIMEOUT.multipliedBy(3)))) {
                 while (context.isRunning()) {
                     loadBatch(
                             client,
@@ -44,8 +44,7 @@ record FileLoadWorkload(VerifyContext context) implements Workload {
 
     private void loadBatch(CinderClient client, VerifyBatch batch, Payload payload) throws IOException {
         String csv = batch.formatCsv(payload);
-        Path file = Files.writeString(
-                context.getCluster().getImportDirectory().resolve("verify-" + batch.id() + ".csv"), csv);
+        Path file = Files.writeString(importDirectory.resolve("verify-" + batch.id() + ".csv"), csv);
         var job = new RemoteFileLoad(client, VerifyBatch.DATABASE, VerifyBatch.formatLabel(batch.id()));
         long startNanos = System.nanoTime();
         Optional<RemoteFileLoad.Status> status = runJob(job, file, csv.length() / SPLIT_COUNT);

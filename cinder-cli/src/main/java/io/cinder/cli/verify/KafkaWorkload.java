@@ -24,7 +24,7 @@ record KafkaWorkload(VerifyContext context, String brokers) implements Workload 
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        var client = new CinderClient(context.getCluster().getClientConfig());
+        var client = new CinderClient(context.getClientConfig());
         client.executeStatement(
                 VerifyBatch.DATABASE,
                 "CREATE TABLE events (part INT NOT NULL, id BIGINT NOT NULL) DUPLICATE KEY (part, id) DISTRIBUTED BY HASH (id) BUCKETS 4");

@@ -3,7 +3,6 @@ package io.cinder.cli.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryEvent.Answer;
 import io.cinder.cli.history.HistoryEvent.Payload;
@@ -28,14 +27,14 @@ record PushWorkload(VerifyContext context) implements Workload {
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        for (LocalProcess node : context.getClientNodes()) {
+        for (NodeEndpoint node : context.getClientNodes()) {
             random.splits(CLIENTS_PER_NODE)
                     .forEach(clientRandom -> clients.startTask(() -> runClient(node, clientRandom)));
         }
     }
 
     /// A client retries on its own node, so that the faults of other nodes do not hold it up.
-    private void runClient(LocalProcess node, RandomGenerator.SplittableGenerator random) {
+    private void runClient(NodeEndpoint node, RandomGenerator.SplittableGenerator random) {
         try (var extraAttempts = new TaskGroup()) {
             while (context.isRunning()) {
                 VerifyBatch batch = VerifyBatch.generateRandom(context.allocateBatchId(), random);
@@ -53,8 +52,8 @@ record PushWorkload(VerifyContext context) implements Workload {
 
     /// Uses the label of `batch` on any node, at the same time as its client or later.
     private void sendExtraAttempt(VerifyBatch batch, RandomGenerator random) {
-        List<LocalProcess> nodes = context.getCluster().getNodes();
-        LocalProcess node = nodes.get(random.nextInt(nodes.size()));
+        List<NodeEndpoint> nodes = context.getNodes();
+        NodeEndpoint node = nodes.get(random.nextInt(nodes.size()));
         if (random.nextBoolean()) {
             Waits.pollCondition(Duration.ofMillis(random.nextLong(TIMEOUT.toMillis())), () -> !context.isRunning());
         }
@@ -74,7 +73,7 @@ record PushWorkload(VerifyContext context) implements Workload {
     }
 
     /// With no other attempt to race it, a defective body must load nothing and leave its label free.
-    private void sendDefectiveThenValid(LocalProcess node, RandomGenerator random) {
+    private void sendDefectiveThenValid(NodeEndpoint node, RandomGenerator random) {
         VerifyBatch batch = VerifyBatch.generateRandom(context.allocateBatchId(), random);
         sendBatch(node, batch, random.nextBoolean() ? Payload.TRUNCATED : Payload.INVALID, TIMEOUT, random);
         if (random.nextBoolean()) {
@@ -83,26 +82,26 @@ record PushWorkload(VerifyContext context) implements Workload {
     }
 
     private Answer sendBatch(
-            LocalProcess node, VerifyBatch batch, Payload payload, Duration timeout, RandomGenerator random) {
+            NodeEndpoint node, VerifyBatch batch, Payload payload, Duration timeout, RandomGenerator random) {
         String csv = batch.formatCsv(payload);
         RawRequest fixedLength = RawRequest.ofPush(
                 VerifyBatch.DATABASE, VerifyBatch.TABLE, VerifyBatch.formatLabel(batch.id()), UTF_8.encode(csv));
         RawRequest request = random.nextBoolean() ? fixedLength : fixedLength.withChunkedEncoding();
         long startNanos = System.nanoTime();
         RawResponse response = payload == Payload.TRUNCATED
-                ? node.getHttpClient()
+                ? node.httpClient()
                         .sendTruncated(
                                 request,
                                 csv.length() - batch.csvRows().getLast().length(),
                                 timeout)
-                : node.getHttpClient().sendRequest(request, timeout);
+                : node.httpClient().sendRequest(request, timeout);
         JsonNode body = response.parseJson();
         Answer answer = response.allowsRetry() ? Answer.UNKNOWN : classifyAnswer(body);
         context.recordEvent(
                 startNanos,
                 interval -> new HistoryEvent.Write(
                         interval,
-                        node.getName(),
+                        node.name(),
                         batch.id(),
                         batch.digest(),
                         payload,

@@ -1,7 +1,6 @@
 package io.cinder.cli.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.history.Digest;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.Interval;
@@ -32,7 +31,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        for (LocalProcess node : context.getClientNodes()) {
+        for (NodeEndpoint node : context.getClientNodes()) {
             startReader(
                     clients,
                     random.split(),
@@ -52,12 +51,12 @@ record ReadWorkload(VerifyContext context) implements Workload {
 
     /// Reads all batches from every node and replica number. Each read must succeed.
     void readFinalState() {
-        for (LocalProcess node : context.getClientNodes()) {
+        for (NodeEndpoint node : context.getClientNodes()) {
             // Connections from before the node's last restart would fail.
-            node.getHttpClient().close();
+            node.httpClient().close();
             for (int replicaNumber = 0; replicaNumber < REPLICA_COUNT; replicaNumber++) {
                 readBatches(node, replicaNumber, 0, true)
-                        .requireSuccess("The final read of replica %d on %s".formatted(replicaNumber, node));
+                        .requireSuccess("The final read of replica %d on %s".formatted(replicaNumber, node.name()));
             }
         }
     }
@@ -78,7 +77,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
     }
 
     private RawResponse readBatches(
-            LocalProcess node, @Nullable Integer replicaNumber, long minBatchId, boolean afterRecovery) {
+            NodeEndpoint node, @Nullable Integer replicaNumber, long minBatchId, boolean afterRecovery) {
         RawRequest request = RawRequest.ofSql(VerifyBatch.DATABASE, VerifyBatch.formatDigestQuery(minBatchId));
         return sendRead(
                 node,
@@ -86,7 +85,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
                 afterRecovery ? FINAL_TIMEOUT : TIMEOUT,
                 (interval, body) -> new HistoryEvent.Read(
                         interval,
-                        node.getName(),
+                        node.name(),
                         replicaNumber,
                         afterRecovery,
                         minBatchId,
@@ -94,7 +93,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
                         parseDigests(body)));
     }
 
-    private void readLabel(LocalProcess node, long batchId) {
+    private void readLabel(NodeEndpoint node, long batchId) {
         RawRequest request = RawRequest.ofGet(
                 "/api/%s/get_load_state?label=%s".formatted(VerifyBatch.DATABASE, VerifyBatch.formatLabel(batchId)));
         sendRead(
@@ -102,21 +101,21 @@ record ReadWorkload(VerifyContext context) implements Workload {
                 request,
                 TIMEOUT,
                 (interval, body) -> new HistoryEvent.LabelRead(
-                        interval, node.getName(), batchId, body.path("state").asText()));
+                        interval, node.name(), batchId, body.path("state").asText()));
     }
 
     private RawResponse sendRead(
-            LocalProcess node,
+            NodeEndpoint node,
             RawRequest request,
             Duration timeout,
             BiFunction<Interval, JsonNode, HistoryEvent> createEvent) {
         long startNanos = System.nanoTime();
-        RawResponse response = node.getHttpClient().sendRequest(request, timeout);
+        RawResponse response = node.httpClient().sendRequest(request, timeout);
         context.recordEvent(
                 startNanos,
                 interval -> response.hasSucceeded()
                         ? createEvent.apply(interval, response.parseJson())
-                        : new HistoryEvent.FailedRead(interval, node.getName(), request.target(), response.body()));
+                        : new HistoryEvent.FailedRead(interval, node.name(), request.target(), response.body()));
         return response;
     }
 

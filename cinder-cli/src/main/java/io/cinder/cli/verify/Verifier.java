@@ -1,9 +1,9 @@
 package io.cinder.cli.verify;
 
-import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryFile;
 import io.cinder.cli.support.TaskGroup;
+import io.cinder.cli.support.Waits;
 import io.cinder.client.CinderClient;
 import io.cinder.core.error.CinderException;
 import java.io.IOException;
@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,16 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param kafkaBrokers null to run no routine load
 public record Verifier(
-        LocalCluster cluster, long seed, @Nullable String kafkaBrokers, PrintWriter progressOutput) {
+        VerifiedCluster cluster, long seed, @Nullable String kafkaBrokers, PrintWriter progressOutput) {
     /// Returns the `System.nanoTime` from which the times in the history count.
     public long recordHistory(Path path, List<FaultKind> faultKinds, Duration duration) {
         try (var history = new HistoryFile(path);
-                var client = new CinderClient(cluster.getClientConfig())) {
+                var client = new CinderClient(cluster.clientConfig())) {
             client.executeStatement(null, "CREATE DATABASE " + VerifyBatch.DATABASE);
             client.executeQuery(
                     VerifyBatch.DATABASE,
-                    VerifyBatch.formatCreateTable(cluster.getNodes().size()));
+                    VerifyBatch.formatCreateTable(
+                            cluster.clientConfig().nodeUrls().size()));
             runWorkloads(new VerifyContext(cluster, history), faultKinds, duration);
             return history.getOriginNanos();
         } catch (IOException failure) {
@@ -40,8 +42,9 @@ public record Verifier(
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         try {
-            List<Workload> workloads =
-                    new ArrayList<>(List.of(new PushWorkload(context), new FileLoadWorkload(context), readers));
+            List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
+            cluster.localCluster()
+                    .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));
             if (kafkaBrokers != null) {
                 workloads.add(new KafkaWorkload(context, kafkaBrokers));
             }
@@ -56,14 +59,18 @@ public record Verifier(
     private void runUnderFaults(
             VerifyContext context, List<Workload> workloads, List<FaultKind> faultKinds, Duration duration) {
         var random = new SplittableRandom(seed);
-        var faults = new FaultInjector(
-                context,
-                random.split(),
-                description -> progressOutput.printf("After %d batches: %s%n", context.getLastBatchId(), description));
+        Optional<FaultInjector> faults = cluster.localCluster()
+                .map(local -> new FaultInjector(
+                        context,
+                        local,
+                        random.split(),
+                        description -> progressOutput.printf(
+                                "After %d batches: %s%n", context.getLastBatchId(), description)));
         try (var clients = new TaskGroup()) {
             try {
                 workloads.forEach(workload -> workload.startClients(clients, random.split()));
-                faults.injectFaults(faultKinds, duration);
+                faults.ifPresentOrElse(
+                        injector -> injector.injectFaults(faultKinds, duration), () -> Waits.sleepFor(duration));
             } finally {
                 context.stopClients();
             }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.cinder.cli.cluster.ClusterOptions;
 import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.TemporaryCluster;
+import io.cinder.cli.command.ConnectionOptions;
 import io.cinder.cli.history.Findings;
 import io.cinder.cli.history.HistoryChecker;
 import io.cinder.cli.history.HistoryEvent;
@@ -72,12 +73,18 @@ public final class VerifyCommand extends BaseCommand {
     String kafkaBrokers;
 
     @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
     @Override
     public Integer call() throws IOException {
         if (existingHistoryPath != null) {
             return checkHistory(existingHistoryPath) ? 0 : 1;
+        }
+        if (connection.isSpecified()) {
+            return verifyExistingCluster() ? 0 : 1;
         }
         checkArgument(
                 Math.min(clusterOptions.nodeCount, clusterOptions.coordinatorCount) >= ReadWorkload.REPLICA_COUNT,
@@ -91,8 +98,16 @@ public final class VerifyCommand extends BaseCommand {
         }
     }
 
+    private boolean verifyExistingCluster() throws IOException {
+        checkArgument(historyPath != null, "--dir and --url need --history");
+        var cluster = new VerifiedCluster(connection.createClientConfig(), connection.openLocalCluster());
+        new Verifier(cluster, seed, kafkaBrokers, getOutput()).recordHistory(historyPath, faultKinds, duration);
+        return checkHistory(historyPath);
+    }
+
     private boolean verifyCluster(LocalCluster cluster, Path path) {
-        new Verifier(cluster, seed, kafkaBrokers, getOutput()).recordHistory(path, faultKinds, duration);
+        new Verifier(VerifiedCluster.of(cluster), seed, kafkaBrokers, getOutput())
+                .recordHistory(path, faultKinds, duration);
         cluster.killAll();
         return checkHistory(path);
     }

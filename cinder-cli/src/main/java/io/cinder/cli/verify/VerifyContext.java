@@ -1,10 +1,9 @@
 package io.cinder.cli.verify;
 
-import io.cinder.cli.cluster.LocalCluster;
-import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryFile;
 import io.cinder.cli.history.Interval;
+import io.cinder.client.ClientConfig;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -13,25 +12,31 @@ import java.util.function.Function;
 final class VerifyContext {
     private static final int MAX_CLIENT_NODE_COUNT = 4;
 
-    private final LocalCluster cluster;
+    private final VerifiedCluster cluster;
+    private final List<NodeEndpoint> nodes;
     private final HistoryFile history;
     private final AtomicLong lastBatchId = new AtomicLong();
     private final AtomicLong latestCommitStartNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong latestReadStartNanos = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean running = true;
 
-    VerifyContext(LocalCluster cluster, HistoryFile history) {
+    VerifyContext(VerifiedCluster cluster, HistoryFile history) {
         this.cluster = cluster;
         this.history = history;
+        nodes = cluster.connectNodes();
     }
 
-    LocalCluster getCluster() {
-        return cluster;
+    List<NodeEndpoint> getNodes() {
+        return nodes;
+    }
+
+    ClientConfig getClientConfig() {
+        return cluster.clientConfig();
     }
 
     /// Returns the nodes that have clients of their own: only a few, so that a large cluster gets the same load.
-    List<LocalProcess> getClientNodes() {
-        return cluster.getNodes().stream().limit(MAX_CLIENT_NODE_COUNT).toList();
+    List<NodeEndpoint> getClientNodes() {
+        return nodes.stream().limit(MAX_CLIENT_NODE_COUNT).toList();
     }
 
     long allocateBatchId() {

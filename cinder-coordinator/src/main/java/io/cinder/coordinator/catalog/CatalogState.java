@@ -61,6 +61,11 @@ public final class CatalogState {
         return tables.values().stream().filter(table -> !table.getStored().dropped());
     }
 
+    /// Returns the log index of the last change to a database or a table definition.
+    public long getVersion() {
+        return version.getValue();
+    }
+
     /// Returns the table, unless it is dropped.
     public Optional<TableState> findTable(TableId tableId) {
         return Optional.ofNullable(tables.get(tableId))

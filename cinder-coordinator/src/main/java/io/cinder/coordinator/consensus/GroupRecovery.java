@@ -26,6 +26,13 @@ public final class GroupRecovery {
     /// Blocks. The disk changes to the new epoch atomically.
     public static Result recoverGroup(
             Disk disk, CheckpointStore store, StateMachine stateMachine, GroupSettings settings) throws IOException {
+        return recoverGroup(disk, store, stateMachine, settings, () -> {});
+    }
+
+    /// @param afterReplay may apply further entries to `stateMachine`, whose effects the new epoch then includes
+    public static Result recoverGroup(
+            Disk disk, CheckpointStore store, StateMachine stateMachine, GroupSettings settings, Runnable afterReplay)
+            throws IOException {
         try (MemberStorage storage = MemberStorage.loadStorage(disk, store, settings, ConsensusConfig.DEFAULT)) {
             MemberStatus status = storage.getStatus();
             ClusterIdentity previous = replayLog(storage, store, stateMachine)
@@ -34,6 +41,7 @@ public final class GroupRecovery {
                             "Coordinator '%s' has no state to recover: diskState=%s"
                                     .formatted(status.name(), status.diskState())));
             storage.openLog(status.initialMembers());
+            afterReplay.run();
 
             var start = new LogPosition(status.term() + 1, (previous.epoch() + 1L) << EPOCH_INDEX_SHIFT);
             stateMachine.startEpoch(start.index());

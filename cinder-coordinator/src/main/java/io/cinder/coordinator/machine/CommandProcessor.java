@@ -62,17 +62,24 @@ public final class CommandProcessor {
         return new EntryResult(outcomes);
     }
 
-    /// Applies `command` as an entry of its own, for a tool that runs while the group is stopped.
-    public void applyOfflineCommand(long logIndex, Command<Empty> command) {
+    /// Applies `commands` as one entry, for a tool that runs while the group is stopped. Returns their responses, or
+    /// throws the first refusal.
+    public List<Object> applyOfflineCommands(long logIndex, List<? extends Command<?>> commands) {
         EntryStamp stamp = store.getStamp();
         var batch = new CommandBatch(
                 store.getFeatureLevel(),
                 null,
                 stamp.epochMillis(),
                 stamp.logTimeMillis(),
-                List.of(encodeCommand(command)),
-                store.getLogIndex());
-        applyEntry(logIndex, batch.encodeEntry());
+                commands.stream().map(this::encodeCommand).toList(), store.getLogIndex());
+        var result = (EntryResult) applyEntry(logIndex, batch.encodeEntry());
+        return result.outcomes().stream()
+                .map(outcome -> switch (outcome) {
+                    case CommandOutcome.Applied(Object response) -> response;
+                    case CommandOutcome.Refused(ErrorCode code, String message) ->
+                        throw new CinderException(code, message);
+                })
+                .toList();
     }
 
     byte[] encodeCommand(Command<?> command) {

@@ -1,20 +1,25 @@
 package io.cinder.coordinator.publish;
 
+import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadAssignmentPage;
 import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
@@ -26,44 +31,74 @@ public final class AssignmentReader {
     private static final int MAX_SCANNED_BINDING_COUNT = 20_000;
 
     private final StateStore store;
+    private final CatalogState catalog;
     private final TabletDirectory tablets;
     private final TabletVersions versions;
     private final BindingRecords bindingRecords;
+    private final int pageSize;
 
     public AssignmentReader(
-            StateStore store, TabletDirectory tablets, TabletVersions versions, BindingRecords bindingRecords) {
+            StateStore store,
+            CatalogState catalog,
+            TabletDirectory tablets,
+            TabletVersions versions,
+            BindingRecords bindingRecords,
+            int pageSize) {
         this.store = store;
+        this.catalog = catalog;
         this.tablets = tablets;
         this.versions = versions;
         this.bindingRecords = bindingRecords;
+        this.pageSize = pageSize;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addRead(ReadNodeAssignments.class, this::readAssignments);
+        handlers.addRead(ReadAssignmentPage.class, this::readNextPage);
         handlers.addRead(ReadBindingRecords.class, this::readBindingRecords);
     }
 
     private ReadNodeAssignments.Response readAssignments(ReadNodeAssignments request) {
-        NodeId nodeId = request.nodeId();
+        return readPage(
+                new ReadAssignmentPage(request.nodeId(), request.dataEpoch(), new TabletId(0), store.getLogIndex()),
+                readBindingRecords(new ReadBindingRecords(request.nodeId(), 0, store.getLogIndex())));
+    }
+
+    private ReadNodeAssignments.Response readNextPage(ReadAssignmentPage request) {
+        if (catalog.getVersion() > request.firstLogIndex()) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "The catalog has changed since firstLogIndex=%d".formatted(request.firstLogIndex()));
+        }
+        return readPage(request, new ReadBindingRecords.Page(List.of(), 0));
+    }
+
+    private ReadNodeAssignments.Response readPage(ReadAssignmentPage request, ReadBindingRecords.Page commits) {
         var tables = new TreeMap<TableId, TableDescriptor>();
         var assignments = new ArrayList<ReplicaAssignment>();
-
         var sharedVersions = new LinkedHashMap<TabletId, Long>();
-        for (TabletState tablet : tablets.getNodeTablets(nodeId)) {
-            tables.put(tablet.getTableDescriptor().id(), tablet.getTableDescriptor());
-            assignments.add(tablet.createAssignment(nodeId));
-
+        Iterator<TabletState> remaining = tablets.getNodeTablets(request.nodeId()).stream()
+                .dropWhile(tablet -> tablet.getId().compareTo(request.fromTabletId()) < 0)
+                .iterator();
+        int columnCount = 0;
+        while (remaining.hasNext() && assignments.size() + columnCount < pageSize) {
+            TabletState tablet = remaining.next();
+            TableDescriptor table = tablet.getTableDescriptor();
+            if (tables.put(table.id(), table) == null) {
+                columnCount += table.getSchema().columns().size();
+            }
+            assignments.add(tablet.createAssignment(request.nodeId()));
             versions.findLastVersionOfEpoch(tablet, request.dataEpoch())
                     .ifPresent(version -> sharedVersions.put(tablet.getId(), version));
         }
-        ReadBindingRecords.Page page = readBindingRecords(new ReadBindingRecords(nodeId, 0, store.getLogIndex()));
         return new ReadNodeAssignments.Response(
                 store.getLogIndex(),
                 List.copyOf(tables.values()),
                 assignments,
-                page.commits(),
+                commits.commits(),
                 sharedVersions,
-                page.nextCursor());
+                commits.nextCursor(),
+                remaining.hasNext() ? remaining.next().getId() : null);
     }
 
     private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {

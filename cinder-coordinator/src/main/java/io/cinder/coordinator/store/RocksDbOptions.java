@@ -29,6 +29,9 @@ final class RocksDbOptions implements AutoCloseable {
     /// At 64 MB a file, enough to keep a store of 60 GB open.
     private static final int MAX_OPEN_FILES = 1000;
 
+    /// One flush and three compactions, so that a long compaction of one keyspace does not stall the writes of another.
+    private static final int MAX_BACKGROUND_JOBS = 4;
+
     private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
     private final Filter labelFilter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final DBOptions databaseOptions = new DBOptions()
@@ -37,6 +40,7 @@ final class RocksDbOptions implements AutoCloseable {
             .setAvoidFlushDuringShutdown(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setMaxBackgroundJobs(MAX_BACKGROUND_JOBS)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setStatsDumpPeriodSec(0);
     private final List<ColumnFamilyDescriptor> columnFamilies = Arrays.stream(KeyValueStore.Keyspace.values())

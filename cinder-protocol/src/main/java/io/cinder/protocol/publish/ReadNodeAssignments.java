@@ -5,8 +5,11 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Reads everything that a node must hold, at one log index from which it then polls.
 ///
@@ -18,11 +21,30 @@ public record ReadNodeAssignments(NodeId nodeId, int dataEpoch)
     /// @param sharedVersions for each tablet that survived the recovery which ended `dataEpoch`, its version then.
     ///     The node discards its later versions, whose numbers are assigned again. Empty if `dataEpoch` is current.
     /// @param nextCursor continues `retainedCommits` with [ReadBindingRecords], unless it is 0
+    /// @param nextTabletId continues `assignments` with [ReadAssignmentPage], unless it is null
     public record Response(
             long logIndex,
             List<TableDescriptor> tables,
             List<ReplicaAssignment> assignments,
             List<PublishEvent.TransactionCommitted> retainedCommits,
             Map<TabletId, Long> sharedVersions,
-            long nextCursor) {}
+            long nextCursor,
+            @Nullable TabletId nextTabletId) {
+        /// Returns this response with the assignments of the next page.
+        public Response addPage(Response page) {
+            var allSharedVersions = new LinkedHashMap<>(sharedVersions);
+            allSharedVersions.putAll(page.sharedVersions);
+            return new Response(
+                    logIndex,
+                    Stream.concat(tables.stream(), page.tables.stream())
+                            .distinct()
+                            .toList(),
+                    Stream.concat(assignments.stream(), page.assignments.stream())
+                            .toList(),
+                    retainedCommits,
+                    allSharedVersions,
+                    nextCursor,
+                    page.nextTabletId);
+        }
+    }
 }

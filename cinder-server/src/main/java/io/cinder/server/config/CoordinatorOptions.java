@@ -50,7 +50,8 @@ public final class CoordinatorOptions extends ServerOptions {
                 maxIncomingReplicas,
                 Duration.ofSeconds(removalDelaySeconds),
                 defaults.historyRetention(),
-                defaults.publishFeedBytes());
+                defaults.publishFeedBytes(),
+                defaults.assignmentPageSize());
     }
 
     @Override

@@ -23,8 +23,8 @@ import java.util.function.Supplier;
 
 /// Checks credentials without blocking the caller. Thread-safe.
 ///
-/// The slow hash runs once per pair of stored hash and password, on one dedicated thread. Wrong passwords can therefore
-/// use at most one core, and do not delay clients whose credentials are already verified.
+/// A password that matches the MySQL verifier is accepted at once, so that a restart does not delay every client by
+/// the slow hash. Others get the slow hash, once each and on one dedicated thread, so they can use at most one core.
 public final class Authenticator implements AutoCloseable {
     /// One entry per account; about 15 MB when full.
     private static final int MAX_VERIFIED_CREDENTIALS = 100_000;
@@ -89,8 +89,13 @@ public final class Authenticator implements AutoCloseable {
         if (verifiedCredentials.contains(key)) {
             return CompletableFuture.completedFuture(true);
         }
+        PasswordHash hash = PasswordHash.parse(account.passwordHash());
+        if (hash.matchesVerifier(password, clusterSecret)) {
+            verifiedCredentials.add(key);
+            return CompletableFuture.completedFuture(true);
+        }
         Supplier<Boolean> check = () -> {
-            boolean matches = PasswordHash.parse(account.passwordHash()).matchesPassword(password);
+            boolean matches = hash.matchesPassword(password);
             if (matches) {
                 verifiedCredentials.add(key);
             }

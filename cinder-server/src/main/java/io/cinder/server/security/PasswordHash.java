@@ -68,6 +68,13 @@ public final class PasswordHash {
         return MessageDigest.isEqual(derivedKey, deriveKey(password, salt, iterationCount));
     }
 
+    /// Checks `password` against the MySQL verifier, in microseconds.
+    boolean matchesVerifier(String password, String clusterSecret) {
+        return MessageDigest.isEqual(
+                applyMask(maskedVerifier, computeMask(clusterSecret, salt)),
+                computeSha1(computeSha1(password.getBytes(UTF_8))));
+    }
+
     /// Checks a `mysql_native_password` response, which is `SHA1(password) XOR SHA1(challenge + verifier)`.
     boolean matchesMysqlResponse(byte[] challenge, byte[] response, String clusterSecret) {
         if (response.length != maskedVerifier.length) {

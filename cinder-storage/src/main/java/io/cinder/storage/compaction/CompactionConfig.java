@@ -1,5 +1,6 @@
 package io.cinder.storage.compaction;
 
+import io.cinder.storage.file.DiskMonitor;
 import java.time.Duration;
 
 /// When and how widely a replica's segments are merged. The counts exclude segments of the final size.
@@ -30,8 +31,8 @@ public record CompactionConfig(
             Duration.ofSeconds(2),
             // A merge holds one row group per input; the cost per row is about the same from 32 to 128 inputs.
             128,
-            // One merge then takes seconds, and the disk reserve holds four.
-            1L << 30,
+            // The disk reserve holds four such merges.
+            DiskMonitor.MAX_MERGE_BYTES,
             // With their copies of those inputs, merges then take at most a quarter of the heap.
             Runtime.getRuntime().maxMemory() / 12);
 }

@@ -16,10 +16,13 @@ import org.slf4j.LoggerFactory;
 /// Loads stop at the reserve and repair stops at half of it. Compaction, reclamation and checkpoints, which free
 /// space, may use the rest.
 public final class DiskMonitor {
+    /// One merge then takes seconds. Nodes with small heaps usually share a disk, so they get a smaller share of it.
+    public static final long MAX_MERGE_BYTES = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 2);
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final int RESERVE_PERCENT = 5;
     /// Room for four of the largest merges at once.
-    private static final long MAX_RESERVE_BYTES = 4L << 30;
+    private static final long MAX_RESERVE_BYTES = 4 * MAX_MERGE_BYTES;
     private static final long FAILURE_LOG_INTERVAL_NANOS =
             Duration.ofSeconds(10).toNanos();
 

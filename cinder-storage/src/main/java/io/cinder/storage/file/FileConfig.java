@@ -19,7 +19,8 @@ public record FileConfig(
     public static final FileConfig DEFAULT = new FileConfig(
             // About one second of pushes at the design rate, so changing files is rare and reclamation is prompt.
             // With its header, a cached array of exactly 8 MiB would take one more G1 region.
-            (8 << 20) - 4096,
+            // A heap under 512 MiB gets smaller files, because the newest are always cached.
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 8) * (1 << 20) - 4096,
             // The unmerged segments of 32 hot tablets under 10 MB pushes take about 100 MB.
             Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
             // 7,500 replicas of 100 KB then take 24 files.

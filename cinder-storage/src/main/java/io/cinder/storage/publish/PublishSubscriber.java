@@ -2,12 +2,14 @@ package io.cinder.storage.publish;
 
 import com.google.common.collect.Comparators;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReadAssignmentPage;
 import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.transport.Address;
@@ -143,21 +145,38 @@ public final class PublishSubscriber {
         var request = new ReadNodeAssignments(context.incarnation().nodeId(), dataEpoch);
         addPhaseCallback(
                 context.coordinator().call(request, ASSIGNMENTS_TIMEOUT),
-                response -> {
-                    if (!firstSynchronization.isDone()) {
-                        try {
-                            applier.checkRecoveredVersions(response);
-                        } catch (CinderException failure) {
-                            stop();
-                            firstSynchronization.completeExceptionally(failure);
-                            return;
-                        }
-                    }
-                    applier.applyAssignments(response);
-                    dataEpoch = context.clusterEpoch();
-                    readBindingRecords(response.nextCursor(), response.logIndex());
-                },
+                this::collectAssignments,
                 this::retrySynchronization);
+    }
+
+    /// Applying only some pages would remove the replicas of the others.
+    private void collectAssignments(ReadNodeAssignments.Response collected) {
+        TabletId nextTabletId = collected.nextTabletId();
+        if (nextTabletId == null) {
+            applyAssignments(collected);
+            return;
+        }
+        var request =
+                new ReadAssignmentPage(context.incarnation().nodeId(), dataEpoch, nextTabletId, collected.logIndex());
+        addPhaseCallback(
+                context.coordinator().call(request, ASSIGNMENTS_TIMEOUT),
+                page -> collectAssignments(collected.addPage(page)),
+                this::retrySynchronization);
+    }
+
+    private void applyAssignments(ReadNodeAssignments.Response assignments) {
+        if (!firstSynchronization.isDone()) {
+            try {
+                applier.checkRecoveredVersions(assignments);
+            } catch (CinderException failure) {
+                stop();
+                firstSynchronization.completeExceptionally(failure);
+                return;
+            }
+        }
+        applier.applyAssignments(assignments);
+        dataEpoch = context.clusterEpoch();
+        readBindingRecords(assignments.nextCursor(), assignments.logIndex());
     }
 
     private void readBindingRecords(long cursor, long logIndex) {

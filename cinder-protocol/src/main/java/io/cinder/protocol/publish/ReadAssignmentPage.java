@@ -1,0 +1,16 @@
+package io.cinder.protocol.publish;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.LinearizableRead;
+
+/// Continues the assignments of a [ReadNodeAssignments] response. A page has no retained commits.
+///
+/// A page may be newer than the first. The node then applies some events again, which is harmless unless one restores
+/// an older schema. So the request fails if the catalog has changed, and the node starts over.
+///
+/// @param firstLogIndex the log index of the first page
+@TypeId(188)
+public record ReadAssignmentPage(NodeId nodeId, int dataEpoch, TabletId fromTabletId, long firstLogIndex)
+        implements LinearizableRead<ReadNodeAssignments.Response> {}
