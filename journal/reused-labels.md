@@ -41,6 +41,9 @@ node answers the first after 250 ms, in which it reads what has arrived, and onl
 from which on they accept loads. A node that is paused for the whole begin accepts none. One that resumes during the
 first round and then needs over 250 ms to read its sockets would wrongly take an old request for a new one.
 
+The simulation's client names transactions by ID, as after a redirect, so `ReusedLabelTest` and `TwoPhaseCrashTest` cover
+these rules on real processes. Their ten cases all failed with the close check; the late load left 200 rows of a batch of 100.
+
 ## What no server can decide
 
 Take two runs. In both, task A begins label L, and its successor B on the same host rolls L back and begins it again.
