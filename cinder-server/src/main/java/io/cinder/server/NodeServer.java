@@ -100,7 +100,10 @@ public final class NodeServer {
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
     public static void run(NodeOptions options) throws IOException {
         if (options.warmUp) {
+            CompletableFuture<Void> classes = CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses);
+            CompletableFuture<Void> planner = CompletableFuture.runAsync(DistributedQueryEngine::warmUp);
             RowPathWarmUp.compileKernels();
+            CompletableFuture.allOf(classes, planner).join();
         }
         ServerProcess.run(options, process -> new NodeServer(process, options).startServices());
     }
@@ -119,7 +122,7 @@ public final class NodeServer {
 
     private void startServices() throws IOException {
         if (options.warmUp) {
-            Thread.ofPlatform().name("query-warm-up").daemon().start(engine::warmUp);
+            RequestPathWarmUp.exerciseHttpServer(process.authenticator, process.statementBudget);
         }
         process.haltOnCompletion(storage.getTermination());
         process.callOnEventLoop(storage::start);

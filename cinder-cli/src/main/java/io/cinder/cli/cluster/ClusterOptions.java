@@ -43,7 +43,8 @@ public final class ClusterOptions {
     @Option(
             names = "--query-nodes",
             paramLabel = "COUNT",
-            description = "With --small-footprint: the first nodes get a 512 MiB heap and the optimizing compiler, to merge the results of large queries.")
+            description =
+                    "With --small-footprint: the first nodes get a 512 MiB heap and the optimizing compiler, to merge the results of large queries.")
     public int queryNodeCount;
 
     @Option(

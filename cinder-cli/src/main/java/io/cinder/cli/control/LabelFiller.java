@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 ///
 /// Each load is an encoded begin and commit, as in a running group, but touches no tablet and bypasses Raft.
 public final class LabelFiller {
-    private static final int NODE_COUNT = 3;
+    private static final int FLEET_SIZE = 3;
 
     /// The store inserts the sorted keys of a large entry with fewer cache misses.
     private static final int LOADS_PER_ENTRY = 5_000;
@@ -43,7 +43,7 @@ public final class LabelFiller {
         loader = fleet.callNode(0, node -> CompletableFuture.completedFuture(node.getIncarnation()))
                 .join();
         target = new CatalogBuilder(fleet, 1)
-                .createTables(1, NODE_COUNT)
+                .createTables(1, FLEET_SIZE)
                 .getFirst()
                 .withoutTablets();
     }
@@ -54,7 +54,7 @@ public final class LabelFiller {
         LocalProcess leader;
         try (var fleet = new NodeFleet()) {
             cluster.start();
-            fleet.startNodes(cluster, NODE_COUNT);
+            fleet.startNodes(cluster, FLEET_SIZE);
             filler = new LabelFiller(fleet);
             leader = cluster.findLeader();
         } finally {

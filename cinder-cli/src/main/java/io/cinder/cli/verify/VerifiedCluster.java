@@ -19,8 +19,7 @@ public record VerifiedCluster(ClientConfig clientConfig, Optional<LocalCluster> 
                 .map(cluster ->
                         cluster.getNodes().stream().map(node -> new NodeEndpoint(node.getName(), node.getHttpClient())))
                 .orElseGet(() -> clientConfig.nodeUrls().stream()
-                        .map(url -> new NodeEndpoint(
-                                url.getAuthority(), new RawHttpClient(url, clientConfig))))
+                        .map(url -> new NodeEndpoint(url.getAuthority(), new RawHttpClient(url, clientConfig))))
                 .toList();
     }
 }

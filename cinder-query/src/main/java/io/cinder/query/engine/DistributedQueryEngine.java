@@ -100,7 +100,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     }
 
     /// Loads Calcite's classes, which would otherwise delay the first query by seconds. Blocks.
-    public void warmUp() {
+    public static void warmUp() {
         var table = new SourceTable("d", "t", List.of(new Column(0, "a", DataType.INT, true)));
         LogicalPlanner.planQuery(
                 NormalizedQuery.of(WARM_UP_QUERY, List.of()), table.databaseName(), List.of(table), (_, _) -> {});
