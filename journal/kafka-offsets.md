@@ -57,7 +57,7 @@ deserializer counts bytes and fails at the limit, after which the client returns
 
 ## Evidence
 
-With the comparison of start offsets removed, seeds 4 and 6 of the first 7 of `RoutineLoadSimulationTest` fail, so the
+With the comparison of start offsets removed, seeds 4 and 6 of the first 7 of the first Kafka simulation failed, so the
 simulation does reach the case of an overtaken task.
 
 ## Backlogs beside pushes

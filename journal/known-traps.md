@@ -54,7 +54,7 @@ Replicas cannot resolve a key conflict differently, because tables have no uniqu
 
 ## What reading the code found
 
-The simulation never recovers the coordinators with data loss, so it could not find the first three.
+The simulation did not yet recover the coordinators with data loss, so it could not find the first three.
 
 | Defect | Fix |
 |---|---|

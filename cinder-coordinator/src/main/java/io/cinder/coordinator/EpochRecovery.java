@@ -1,6 +1,7 @@
 package io.cinder.coordinator;
 
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -8,6 +9,7 @@ import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import java.util.List;
 
@@ -16,6 +18,9 @@ import java.util.List;
 /// Nodes may hold IDs and versions that those entries assigned. So the new epoch voids every incarnation, allocates
 /// IDs from a new range, and records each tablet's version, above which a node must discard what it holds.
 final class EpochRecovery {
+    /// Above the number of columns that lost entries can have added. Merged segments may hold those under their IDs.
+    private static final int SKIPPED_SCHEMA_VERSION_COUNT = 10_000;
+
     @TypeId(209)
     record StartEpoch() implements Command<Empty> {}
 
@@ -48,6 +53,18 @@ final class EpochRecovery {
         List.copyOf(transactions.getTransactions())
                 .forEach(transaction ->
                         transactions.abortTransaction(transaction, "The coordinators were recovered with data loss"));
+        catalog.streamTables().toList().forEach(this::skipColumnIds);
         store.incrementEpoch();
+    }
+
+    private void skipColumnIds(TableState table) {
+        TableDefinition current = table.getDescriptor().definition();
+        catalog.replaceDefinition(
+                table,
+                new TableDefinition(
+                        current.name(),
+                        current.schema().skipVersions(SKIPPED_SCHEMA_VERSION_COUNT),
+                        current.replicaCount(),
+                        current.properties()));
     }
 }

@@ -2,6 +2,7 @@ package io.cinder.simulation;
 
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.fault.FaultSchedule;
+import io.cinder.simulation.fault.QuorumLoss;
 import io.cinder.simulation.workload.PromiseViolation;
 import io.cinder.simulation.workload.PromiseViolation.Promise;
 import io.cinder.simulation.workload.Workload;
@@ -17,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// One seed's run: safety under faults, progress while one node stays paused, then convergence and cleanup.
+/// Some seeds repeat these phases after a recovery of the coordinators with data loss.
 public final class ClusterScenario {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterScenario.class);
     private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(20);
@@ -26,6 +28,7 @@ public final class ClusterScenario {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int PROGRESS_PUSH_COUNT = 5;
+    private static final int SEEDS_PER_RECOVERY = 10;
 
     /// What a run did. Two runs of one seed have equal summaries.
     ///
@@ -52,19 +55,41 @@ public final class ClusterScenario {
 
     Summary runPhases() {
         cluster.start();
-        workload.start();
-        faults.start();
-        simulation.runFor(FAULT_PHASE_DURATION);
-        faults.stop();
-        workload.stop();
-        checkProgress();
-        checkConvergence();
+        workload.createTables();
+        runRound(FAULT_PHASE_DURATION);
+        if (simulation.getSeed() % SEEDS_PER_RECOVERY == 0) {
+            recoverWithDataLoss();
+            runRound(FAULT_PHASE_DURATION.dividedBy(4));
+        }
+        workload.dropDatabase();
+        waitUntilResolved(Promise.BOUNDED, new ConvergenceCheck(cluster)::findRemainingData);
         return new Summary(
                 simulation.getTraceHash(),
                 Duration.ofNanos(simulation.getNanoTime()),
                 faults.getFaultCount(),
                 workload.getLabelCount(),
                 workload.getAnsweredReadCount());
+    }
+
+    private void runRound(Duration faultDuration) {
+        workload.startClients();
+        faults.start();
+        simulation.runFor(faultDuration);
+        faults.stop();
+        workload.stopClients();
+        checkProgress();
+        checkConvergence();
+    }
+
+    private void recoverWithDataLoss() {
+        workload.startClients();
+        simulation.runFor(cluster.drawDuration(2_000));
+        QuorumLoss quorumLoss = faults.startQuorumLoss();
+        simulation.runFor(cluster.drawDuration(3_000));
+        workload.stopClients();
+        waitUntilAnswered(List.of());
+        quorumLoss.recoverGroup();
+        workload.adoptRecoveredState();
     }
 
     private void checkProgress() {
@@ -74,13 +99,8 @@ public final class ClusterScenario {
         List<CompletableFuture<?>> pushes = Stream.<CompletableFuture<?>>generate(workload::pushRandomPayload)
                 .limit(PROGRESS_PUSH_COUNT)
                 .toList();
-        waitUntilResolved(Promise.NO_STALL, () -> {
-            long runningCount = workload.getRunningOperationCount()
-                    + pushes.stream().filter(push -> !push.isDone()).count();
-            return runningCount == 0
-                    ? Optional.empty()
-                    : Optional.of(runningCount + " operations have no final answer");
-        });
+        waitUntilAnswered(pushes);
+        waitUntilResolved(Promise.NO_STALL, workload::findRoutineLoadBacklog);
         waitUntilResolved(Promise.NO_STALL, workload::readAllReplicas);
         LOG.info("Resuming {}", pausedProcess);
         pausedProcess.resume();
@@ -92,8 +112,16 @@ public final class ClusterScenario {
         waitUntilResolved(
                 Promise.BOUNDED, () -> faults.getMemberChanges().restoreMember().or(check::findOutstandingWork));
         waitUntilResolved(Promise.DURABLE_AND_VISIBLE, workload::readAllReplicas);
-        workload.dropDatabase();
-        waitUntilResolved(Promise.BOUNDED, check::findRemainingData);
+    }
+
+    private void waitUntilAnswered(List<CompletableFuture<?>> pushes) {
+        waitUntilResolved(Promise.NO_STALL, () -> {
+            long runningCount = workload.getRunningOperationCount()
+                    + pushes.stream().filter(push -> !push.isDone()).count();
+            return runningCount == 0
+                    ? Optional.empty()
+                    : Optional.of(runningCount + " operations have no final answer");
+        });
     }
 
     private void waitUntilResolved(Promise promise, Supplier<Optional<String>> problemFinder) {

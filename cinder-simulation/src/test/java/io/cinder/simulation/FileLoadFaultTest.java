@@ -42,7 +42,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -74,9 +73,9 @@ class FileLoadFaultTest {
                 List.of(0),
                 3,
                 new Partitioning(1, PartitionUnit.DAY));
-        call(new CreateDatabase(createRequestId(), "retail", false));
+        call(new CreateDatabase(cluster.createRequestId(), "retail", false));
         call(new CreateTable(
-                createRequestId(),
+                cluster.createRequestId(),
                 "retail",
                 new TableDefinition("sales", schema, 3, Map.of(PartitionTtl.PROPERTY, "30 DAY")),
                 false));
@@ -208,7 +207,7 @@ class FileLoadFaultTest {
                 .createBegin(request, table.id());
         var spec = new FileLoadSpec(
                 plan.inputOptions(), Map.of(), 0, Math.ceilDiv(contents.length(), splitCount), overwrite);
-        call(new SubmitFileLoad(createRequestId(), begin, spec, plan.files(), plan.fingerprint()));
+        call(new SubmitFileLoad(cluster.createRequestId(), begin, spec, plan.files(), plan.fingerprint()));
     }
 
     private void runUntilCompleted(int splitCount) {
@@ -242,9 +241,5 @@ class FileLoadFaultTest {
 
     private <R> R call(LeaderRequest<R> request) {
         return simulation.await(cluster.getCoordinatorClient().call(request, TIMEOUT));
-    }
-
-    private UUID createRequestId() {
-        return new UUID(simulation.getRandom().nextLong(), 0);
     }
 }

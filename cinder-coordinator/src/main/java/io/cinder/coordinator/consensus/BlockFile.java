@@ -90,6 +90,13 @@ final class BlockFile implements Closeable {
         file.sync();
     }
 
+    /// Writes a last block without a sync. The next block replaces it, and must be at least as long.
+    void writeProvisionalBlock(byte[] payload) throws IOException {
+        long offset = sizeBytes;
+        writeBlock(payload);
+        sizeBytes = offset;
+    }
+
     long getSizeBytes() {
         return sizeBytes;
     }

@@ -7,6 +7,7 @@ import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.runtime.Disk;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,12 +24,14 @@ final class EntryLog implements Closeable {
     private static final int REWRITE_BLOCK_ENTRY_COUNT = 256;
     private static final RecordCodec<Block> CODEC = RecordCodec.of(Block.class);
 
-    record Block(List<RaftEntry> entries) {}
+    /// @param commitIndex the entries up to this index, as of this block, are committed
+    record Block(List<RaftEntry> entries, long commitIndex) {}
 
     private final Disk disk;
     private final LogPosition base;
     private final List<RaftEntry> entries = new ArrayList<>();
     private int syncedEntryCount;
+    private long commitIndex;
     private @Nullable BlockFile file;
 
     EntryLog(Disk disk, LogPosition base) {
@@ -42,7 +45,11 @@ final class EntryLog implements Closeable {
             return false;
         }
         BlockFile.Contents contents = BlockFile.readFile(disk, getFileName(), MAGIC);
-        contents.payloads().forEach(payload -> CODEC.decode(payload).entries().forEach(this::appendEntry));
+        for (ByteBuffer payload : contents.payloads()) {
+            Block block = CODEC.decode(payload);
+            block.entries().forEach(this::appendEntry);
+            commitIndex = block.commitIndex();
+        }
         return !contents.corrupt();
     }
 
@@ -50,10 +57,9 @@ final class EntryLog implements Closeable {
     /// sync the page cache can hold bytes that the disk does not.
     void rewriteFile(int preallocationBytes) throws IOException {
         List<byte[]> payloads = new ArrayList<>();
-        Lists.partition(entries, REWRITE_BLOCK_ENTRY_COUNT)
-                .forEach(part -> payloads.add(CODEC.encode(new Block(part))));
+        Lists.partition(entries, REWRITE_BLOCK_ENTRY_COUNT).forEach(part -> payloads.add(encodeBlock(part)));
         // Without a block after them, corruption of the last entries would look like a torn write.
-        payloads.add(CODEC.encode(new Block(List.of())));
+        payloads.add(encodeBlock(List.of()));
         file = BlockFile.replaceFile(disk, getFileName(), MAGIC, payloads, preallocationBytes);
         syncedEntryCount = entries.size();
     }
@@ -73,6 +79,7 @@ final class EntryLog implements Closeable {
         if (entryCount <= entries.size()
                 && entries.get((int) entryCount - 1).position().equals(position)) {
             suffix.entries.addAll(entries.subList((int) entryCount, entries.size()));
+            suffix.commitIndex = commitIndex;
         }
         return suffix;
     }
@@ -91,10 +98,24 @@ final class EntryLog implements Closeable {
     /// Makes all appended entries durable with one write and one sync.
     void syncEntries() throws IOException {
         if (syncedEntryCount < entries.size()) {
-            requireNonNull(file)
-                    .appendBlock(CODEC.encode(new Block(entries.subList(syncedEntryCount, entries.size()))));
+            requireNonNull(file).appendBlock(encodeBlock(entries.subList(syncedEntryCount, entries.size())));
             syncedEntryCount = entries.size();
         }
+    }
+
+    /// Writes the commit index for a recovery of the group. It becomes durable with the next entries.
+    void advanceCommitIndex(long logIndex) throws IOException {
+        if (logIndex > commitIndex) {
+            commitIndex = logIndex;
+            // The file may still hold entries that unsynced ones replace.
+            if (syncedEntryCount == entries.size()) {
+                requireNonNull(file).writeProvisionalBlock(encodeBlock(List.of()));
+            }
+        }
+    }
+
+    long getCommitIndex() {
+        return Math.clamp(commitIndex, base.index(), getLastPosition().index());
     }
 
     List<RaftEntry> getEntries() {
@@ -122,5 +143,9 @@ final class EntryLog implements Closeable {
         if (file != null) {
             file.close();
         }
+    }
+
+    private byte[] encodeBlock(List<RaftEntry> blockEntries) {
+        return CODEC.encode(new Block(blockEntries, commitIndex));
     }
 }

@@ -35,6 +35,7 @@ public final class GroupRecovery {
             throws IOException {
         try (MemberStorage storage = MemberStorage.loadStorage(disk, store, settings, ConsensusConfig.DEFAULT)) {
             MemberStatus status = storage.getStatus();
+            long commitIndex = storage.getCommitIndex();
             ClusterIdentity previous = replayLog(storage, store, stateMachine)
                     .orElseThrow(() -> new CinderException(
                             ErrorCode.INVALID_ARGUMENT,
@@ -50,16 +51,19 @@ public final class GroupRecovery {
             storage.setTerm(start.term());
             storage.setCluster(cluster);
             storage.saveSnapshot(new LogSnapshot(start, createMembers(settings, start.index())));
-            return new Result(cluster, status.lastPosition().index());
+            return new Result(cluster, commitIndex);
         }
     }
 
-    /// Applies every entry, because any of them may have been committed and acknowledged.
+    /// Applies only committed entries. Another leader may have replaced a later one, and given its tablet versions to
+    /// rows
+    /// that the nodes now hold.
     private static Optional<ClusterIdentity> replayLog(
             MemberStorage storage, CheckpointStore store, StateMachine stateMachine) {
         storage.restoreState(store, stateMachine);
         for (RaftEntry entry : storage.getEntries()) {
-            if (entry.operation() instanceof RaftEntry.Application(byte[] bytes)) {
+            if (entry.operation() instanceof RaftEntry.Application(byte[] bytes)
+                    && entry.position().index() <= storage.getCommitIndex()) {
                 stateMachine.applyEntry(entry.position().index(), bytes);
             }
         }

@@ -134,6 +134,14 @@ final class MemberStorage implements Closeable {
         log.truncateFrom(logIndex);
     }
 
+    void advanceCommitIndex(long logIndex) throws IOException {
+        log.advanceCommitIndex(logIndex);
+    }
+
+    long getCommitIndex() {
+        return log.getCommitIndex();
+    }
+
     /// Syncs the metadata first, so that no durable entry has a term above the durable term.
     void syncChanges() throws IOException {
         if (metadataChanged) {

@@ -19,6 +19,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -217,6 +218,9 @@ final class RaftSession implements RaftExecutor.Listener {
 
     @Override
     public void onTaskFinished(long durationNanos) {
+        if (!executor.isStopped()) {
+            recordCommitIndex();
+        }
         detector.recordTask(durationNanos, node.getLeaderEndpoint() != null);
         if (node.getLeaderEndpoint() != null && node.state().term() != loggedTerm) {
             loggedTerm = node.state().term();
@@ -240,6 +244,14 @@ final class RaftSession implements RaftExecutor.Listener {
                 && envelope.sender().name().compareTo(localMember.name()) < 0) {
             node.toFollower(node.state().term());
             lastContactMillis = timing.millis();
+        }
+    }
+
+    private void recordCommitIndex() {
+        try {
+            storage.advanceCommitIndex(node.state().commitIndex());
+        } catch (IOException failure) {
+            executor.reportFailure(failure);
         }
     }
 
@@ -296,8 +308,11 @@ final class RaftSession implements RaftExecutor.Listener {
             if (executor.isStopped() || !isAllowed(payload)) {
                 return;
             }
-            if (payload instanceof RaftEnvelope.AppendSuccess) {
-                // A former leader can acknowledge entries that it appended itself and has not synced yet.
+            // A former leader can acknowledge entries that it appended itself and has not synced yet. A sole voter that
+            // restarts
+            // takes a learner's longer log as proof of its own lost entries, and would wait forever.
+            if (payload instanceof RaftEnvelope.AppendSuccess
+                    || node.state().remoteVotingMembers().isEmpty()) {
                 executor.runGuarded(storage::syncChanges);
             }
             if (endpoint.equals(node.state().leader()) || payload.equals(GRANTED_VOTE)) {

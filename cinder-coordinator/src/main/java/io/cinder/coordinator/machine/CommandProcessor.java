@@ -71,7 +71,8 @@ public final class CommandProcessor {
                 null,
                 stamp.epochMillis(),
                 stamp.logTimeMillis(),
-                commands.stream().map(this::encodeCommand).toList(), store.getLogIndex());
+                commands.stream().map(this::encodeCommand).toList(),
+                store.getLogIndex());
         var result = (EntryResult) applyEntry(logIndex, batch.encodeEntry());
         return result.outcomes().stream()
                 .map(outcome -> switch (outcome) {

@@ -159,6 +159,37 @@ class RestartTest {
     }
 
     @Test
+    void recoversWithoutEntryThatAnotherLeaderReplaced() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member survivor = group.waitForLeader();
+        long commitIndex = group.getCommitIndex();
+        simulation.getNetwork().isolate(survivor.getAddress());
+        group.commitEntries(1);
+
+        assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
+    }
+
+    @Test
+    void restartsSoleVoterThatLostPowerWhileReplicatingToLearners() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member survivor = group.waitForLeader();
+        List<Member> learners = group.listFollowers();
+        survivor.recoverGroup();
+        learners.forEach(Member::restartWithEmptyDisk);
+        group.commitEntries(1);
+        // The first member to catch up is promoted one heartbeat period later.
+        simulation.runUntil(
+                () -> learners.stream().anyMatch(learner -> learner.getAppliedIndex() == group.getCommitIndex()));
+        simulation.runFor(Duration.ofMillis(3));
+
+        survivor.appendEntry(() -> {});
+        survivor.process.failPower();
+        simulation.runFor(Duration.ofSeconds(1));
+        survivor.restart();
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isTrue();
+    }
+
+    @Test
     void catchesUpFollowerWhenCheckpointOfLeaderIsCorrupt() {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
         Member leader = group.waitForLeader();

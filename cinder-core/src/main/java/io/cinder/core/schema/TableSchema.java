@@ -56,6 +56,11 @@ public record TableSchema(
         return createNextVersion(columns.stream().filter(column -> column.id() != columnId));
     }
 
+    /// Returns the same columns under a later version, which leaves `count` column IDs unused.
+    public TableSchema skipVersions(int count) {
+        return new TableSchema(version + count, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning);
+    }
+
     private TableSchema createNextVersion(Stream<Column> newColumns) {
         return new TableSchema(
                 version + 1, newColumns.toList(), sortColumnIds, hashColumnIds, bucketCount, partitioning);

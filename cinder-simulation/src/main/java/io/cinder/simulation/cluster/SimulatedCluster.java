@@ -3,6 +3,7 @@ package io.cinder.simulation.cluster;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
@@ -11,11 +12,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /// The processes of one seed: coordinators, nodes, and an administrator's client that only network faults affect.
 public final class SimulatedCluster {
+    /// Longer than any run, so that the outcome of every statement becomes known.
+    private static final Duration STATEMENT_TIMEOUT = Duration.ofHours(1);
+
     private final Simulation simulation;
     private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -84,6 +90,15 @@ public final class SimulatedCluster {
 
     public CoordinatorClient getCoordinatorClient() {
         return coordinatorClient;
+    }
+
+    public <R> CompletableFuture<R> callLeader(LeaderRequest<R> request) {
+        return coordinatorClient.call(request, STATEMENT_TIMEOUT);
+    }
+
+    public UUID createRequestId() {
+        return new UUID(
+                simulation.getRandom().nextLong(), simulation.getRandom().nextLong());
     }
 
     /// Returns the event loop of the clients, which never stops or pauses.

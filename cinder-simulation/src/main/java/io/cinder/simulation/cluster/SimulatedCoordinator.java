@@ -6,12 +6,15 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.cinder.coordinator.Coordinator;
+import io.cinder.coordinator.OfflineStateMachine;
+import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.coordinator.consensus.GroupSettings;
 import io.cinder.coordinator.consensus.RaftReplicatedLog;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -19,6 +22,8 @@ import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +72,21 @@ public final class SimulatedCoordinator extends SimulatedServer {
                 Futures.addCallback(requireNonNull(services).log().stop(), scheduler, _ -> {}, this::exitProcess));
     }
 
+    /// Acts like `coordinator recover --accept-data-loss` on the disk of this stopped process.
+    public void recoverGroup() {
+        Disk disk = getProcess().getDisk().mount();
+        var store = new InMemoryStore(disk);
+        try {
+            GroupRecovery.recoverGroup(
+                    disk,
+                    store,
+                    new OfflineStateMachine(store),
+                    new GroupSettings(getProcess().getName(), addressesByName));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     @Override
     List<String> getIdentityPaths() {
         return List.of("member-0", "member-1");
@@ -96,7 +116,7 @@ public final class SimulatedCoordinator extends SimulatedServer {
         coordinator.start(log);
         log.start();
         services = new Services(store, log, registry);
-        exitWhenTerminated(log.getTermination());
+        Futures.addCallback(log.getTermination(), environment.scheduler(), this::exitProcess, this::exitProcess);
         watchForLostIdentity(log);
     }
 

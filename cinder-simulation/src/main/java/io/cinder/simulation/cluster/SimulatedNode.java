@@ -45,6 +45,7 @@ public final class SimulatedNode extends SimulatedServer {
     private final List<Consumer<Loader>> extraServices = new ArrayList<>();
     private final FileSource fileStore;
     private @Nullable Services services;
+    private int clusterEpoch;
 
     SimulatedNode(
             SimulatedProcess process,
@@ -78,6 +79,11 @@ public final class SimulatedNode extends SimulatedServer {
     /// Runs `starter` on the event loop each time the process has registered.
     public void addService(Consumer<Loader> starter) {
         extraServices.add(starter);
+    }
+
+    /// Lets a run of an earlier cluster epoch exit as fenced, after which its operator restarts it.
+    public void expectNewEpoch() {
+        clusterEpoch++;
     }
 
     NodeId getId() {
@@ -141,7 +147,19 @@ public final class SimulatedNode extends SimulatedServer {
                 context.metadata()::findCachedNode,
                 settings.routing(),
                 registry);
-        exitWhenTerminated(storage.getTermination());
+        Futures.addCallback(
+                storage.getTermination(),
+                context.environment().scheduler(),
+                cause -> handleTermination(context, cause),
+                this::exitProcess);
         return storage.start().thenApply(_ -> new Services(context, storage, loader, pushes, router));
+    }
+
+    private void handleTermination(NodeContext context, CinderException cause) {
+        if (context.clusterEpoch() < clusterEpoch && cause.getCode() == ErrorCode.STALE_INCARNATION) {
+            restart();
+        } else {
+            exitProcess(cause);
+        }
     }
 }

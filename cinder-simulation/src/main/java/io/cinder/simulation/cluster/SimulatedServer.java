@@ -1,12 +1,10 @@
 package io.cinder.simulation.cluster;
 
 import io.cinder.core.error.CinderException;
-import io.cinder.core.runtime.Futures;
 import io.cinder.testkit.SimulatedProcess;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,10 +54,6 @@ public abstract sealed class SimulatedServer permits SimulatedCoordinator, Simul
 
     /// Returns text that occurs only in the error for the loss of both copies.
     abstract String getLostIdentityMessage();
-
-    final void exitWhenTerminated(CompletableFuture<CinderException> termination) {
-        Futures.addCallback(termination, process.getEnvironment().scheduler(), this::exitProcess, this::exitProcess);
-    }
 
     /// Only the loss of both copies of its identity may end a process. Its operator then empties the disk, as told.
     final void exitProcess(CinderException cause) {

@@ -27,6 +27,8 @@ enum FaultKind {
 
     /// The segment log hangs, alone or with all background work, while heartbeats continue.
     STALLED_DISK,
+    /// Each sync takes long. On a coordinator, it blocks the event loop.
+    SLOW_DISK,
     CLOCK_JUMP,
     LEADERSHIP_TRANSFER,
     /// A coordinator is dropped from the group, and added again.

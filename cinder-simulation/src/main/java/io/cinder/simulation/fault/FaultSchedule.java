@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -69,6 +68,14 @@ public final class FaultSchedule {
 
     public MemberChanges getMemberChanges() {
         return memberChanges;
+    }
+
+    public QuorumLoss startQuorumLoss() {
+        return new QuorumLoss(
+                cluster,
+                cluster.getCoordinators().stream()
+                        .filter(coordinator -> !unreliableServers.contains(coordinator))
+                        .toList());
     }
 
     public int getFaultCount() {
@@ -149,6 +156,10 @@ public final class FaultSchedule {
             case FULL_DISK -> fillDisk(process.getDisk());
             case DISK_ERRORS -> raiseProbability(process.getDisk()::setErrorProbability, 0.3);
             case BIT_FLIP -> server::flipRandomBit;
+            case SLOW_DISK -> {
+                process.setSyncDelay(cluster.drawDuration(500));
+                yield () -> process.setSyncDelay(Duration.ZERO);
+            }
             case STALLED_DISK -> stallDisk(process);
             case LEADERSHIP_TRANSFER ->
                 () -> cluster.getCoordinators().forEach(SimulatedCoordinator::transferLeadership);
@@ -160,9 +171,7 @@ public final class FaultSchedule {
     /// The request may be refused or lost; the promises hold either way.
     private void setMembership(SimulatedServer node, NodeMembership membership) {
         var request = new SetNodeMembership(
-                new UUID(random.nextLong(), random.nextLong()),
-                List.of(node.getProcess().getName()),
-                membership);
+                cluster.createRequestId(), List.of(node.getProcess().getName()), membership);
         var _ = cluster.getCoordinatorClient().call(request, Duration.ofMillis(MAX_FAULT_MILLIS));
     }
 

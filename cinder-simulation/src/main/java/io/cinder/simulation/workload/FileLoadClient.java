@@ -9,7 +9,6 @@ import io.cinder.core.schema.Partitioning;
 import io.cinder.load.file.FileLoadPlan;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.transaction.TransactionRequest;
-import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.FileLoadStatus;
 import io.cinder.protocol.fileload.ListFileLoads;
@@ -25,7 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -81,15 +79,11 @@ final class FileLoadClient {
         cluster.getFileStore().addFile(directory + "first.csv", payload.formatCsv(0, firstFileRowCount));
         cluster.getFileStore()
                 .addFile(directory + "second.csv", payload.formatCsv(firstFileRowCount, payload.rowCount()));
-        return call(new ReadSnapshot(0, 0, List.of()))
+        return cluster.callLeader(new ReadSnapshot(0, 0, List.of()))
                 .thenCompose(snapshot -> requireNonNull(snapshot.catalog())
                         .findTable(table.id())
                         .map(descriptor -> new Job(descriptor, table.model(), payload, directory, overwrite).start())
                         .orElseGet(CompletableFuture::allOf));
-    }
-
-    private <R> CompletableFuture<R> call(LeaderRequest<R> request) {
-        return cluster.getCoordinatorClient().call(request, TIMEOUT);
     }
 
     private final class Job {
@@ -139,19 +133,23 @@ final class FileLoadClient {
                     LoadSource.FILE_LOAD);
             var spec = new FileLoadSpec(plan.inputOptions(), Map.of(), 0, random.nextInt(100, 1_000), overwrite);
             var submission = new SubmitFileLoad(
-                    new UUID(random.nextLong(), random.nextLong()),
+                    cluster.createRequestId(),
                     node.get().loader().transactions().createBegin(request, table.id()),
                     spec,
                     plan.files(),
                     plan.fingerprint());
             LOG.debug("Submitting the files of {}: table={}", payload, table.getName());
             model.recordAttempt(payload);
-            Futures.addCallback(call(submission), cluster.getClientScheduler(), _ -> pollStatus(), this::handleFailure);
+            Futures.addCallback(
+                    cluster.callLeader(submission),
+                    cluster.getClientScheduler(),
+                    _ -> pollStatus(),
+                    this::handleFailure);
         }
 
         private void pollStatus() {
             Futures.addCallback(
-                    call(new ListFileLoads(table.databaseId())),
+                    cluster.callLeader(new ListFileLoads(table.databaseId())),
                     cluster.getClientScheduler(),
                     response -> {
                         TransactionRecord.Status status = response.jobs().stream()

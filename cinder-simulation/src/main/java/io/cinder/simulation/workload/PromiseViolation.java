@@ -7,6 +7,7 @@ public final class PromiseViolation extends AssertionError {
         ONCE,
         DURABLE_AND_VISIBLE,
         NO_GAP,
+        OFFSETS,
         NO_STALL,
         BOUNDED,
         EXACT,

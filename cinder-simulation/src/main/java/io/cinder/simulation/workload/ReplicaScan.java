@@ -3,6 +3,7 @@ package io.cinder.simulation.workload;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
@@ -26,7 +27,12 @@ final class ReplicaScan {
     ///
     /// @param delay how long the snapshot stays open before it is read, while compaction may replace its segments
     static CompletableFuture<List<Payload.Row>> scanReplica(
-            SimulatedNode.Services node, TabletId tabletId, long version, Duration delay) {
+            SimulatedNode.Services node, int clusterEpoch, TabletId tabletId, long version, Duration delay) {
+        // The scan service makes this check for queries.
+        if (node.context().clusterEpoch() != clusterEpoch) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE, "The node is not in clusterEpoch=" + clusterEpoch));
+        }
         Environment environment = node.context().environment();
         return node.storage()
                 .getReplicaReader()

@@ -8,7 +8,6 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
-import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
@@ -17,16 +16,20 @@ import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.protocol.transaction.LabelState;
 import io.cinder.simulation.cluster.SimulatedCluster;
-import java.time.Duration;
+import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -37,10 +40,13 @@ import java.util.random.RandomGenerator;
 final class TableAdministrator {
     static final int REPLICA_COUNT = 3;
 
-    /// Longer than any run, so that the outcome of every statement becomes known.
-    private static final Duration TIMEOUT = Duration.ofHours(1);
-
-    record Table(TableId id, boolean partitioned, TableModel model) {}
+    record Table(TableId id, boolean partitioned, TableModel model) {
+        TableRead startRead(SimulatedCluster cluster, SimulatedNode queryNode) {
+            long startTime = model.advanceTime();
+            return new TableRead(
+                    cluster, id, queryNode, model::checkTabletRead, rows -> model.checkTableRead(startTime, rows));
+        }
+    }
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -59,14 +65,40 @@ final class TableAdministrator {
     }
 
     CompletableFuture<?> createDatabase() {
-        return call(new CreateDatabase(createRequestId(), Workload.DATABASE, false))
+        return cluster.callLeader(new CreateDatabase(cluster.createRequestId(), Workload.DATABASE, false))
                 .thenCompose(_ -> createTable().thenAccept(tables::add))
                 .thenCompose(_ -> createTable().thenAccept(tables::add));
     }
 
     CompletableFuture<?> dropDatabase() {
         tables.forEach(table -> table.model().recordDropRequest());
-        return call(new DropDatabase(createRequestId(), Workload.DATABASE, false, false));
+        return cluster.callLeader(new DropDatabase(cluster.createRequestId(), Workload.DATABASE, false, false));
+    }
+
+    /// Learns which labels a recovery kept. It drops the added column and replaces the altered table, because a
+    /// recovery can bring back columns and partitions whose data the nodes have deleted.
+    void adoptRecoveredState() {
+        Simulation simulation = cluster.getSimulation();
+        Catalog catalog = simulation.await(readCatalog());
+        Table kept = tables.getFirst();
+        TableDescriptor descriptor = catalog.findTable(kept.id()).orElseThrow();
+        TableModel model = kept.model()
+                .copyCommittedPayloads(label -> simulation
+                                .await(cluster.callLeader(new GetLabelState(descriptor.databaseId(), label)))
+                                .state()
+                        == LabelState.VISIBLE);
+        tables.set(0, new Table(kept.id(), kept.partitioned(), model));
+        tableIdsWithAddedColumn.clear();
+        if (descriptor.getSchema().columns().size() > Payload.COLUMNS.size()) {
+            tableIdsWithAddedColumn.add(kept.id());
+            simulation.await(alterColumns(kept));
+        }
+        for (TableDescriptor table : catalog.tables()) {
+            if (!table.id().equals(kept.id()) && !table.getName().equals(RoutineLoadClient.TABLE)) {
+                simulation.await(dropTable(table.getName()));
+            }
+        }
+        tables.set(1, simulation.await(createTable()));
     }
 
     CompletableFuture<?> runRandomStatement() {
@@ -83,7 +115,7 @@ final class TableAdministrator {
             change = new AlterColumns.Add(
                     new Column(0, "added", DataType.BIGINT, false, String.valueOf(random.nextLong())), null);
         }
-        return call(new AlterColumns(createRequestId(), table.id(), List.of(change)));
+        return cluster.callLeader(new AlterColumns(cluster.createRequestId(), table.id(), List.of(change)));
     }
 
     private CompletableFuture<?> removeRandomRows() {
@@ -92,25 +124,31 @@ final class TableAdministrator {
         int choice = random.nextInt(4);
         if (choice == 0) {
             table.model().recordDropRequest();
-            return call(new DropTable(createRequestId(), Workload.DATABASE, name, false, true))
+            return dropTable(name)
                     .thenCompose(_ -> createTable())
                     .thenAccept(replacement -> tables.set(tables.size() - 1, replacement));
         }
         if (choice == 1 || !table.partitioned()) {
             return removeRows(
-                    table, _ -> true, new TruncateTable(createRequestId(), Workload.DATABASE, name, List.of(), true));
+                    table,
+                    _ -> true,
+                    new TruncateTable(cluster.createRequestId(), Workload.DATABASE, name, List.of(), true));
         }
         int droppedDayIndex = random.nextInt(Payload.DAY_COUNT);
         long partitionKey = TimeUnit.DAYS.toMicros(droppedDayIndex);
         return removeRows(
                 table,
                 dayIndex -> dayIndex == droppedDayIndex,
-                new DropPartition(createRequestId(), Workload.DATABASE, name, partitionKey, true, true));
+                new DropPartition(cluster.createRequestId(), Workload.DATABASE, name, partitionKey, true, true));
+    }
+
+    private CompletableFuture<?> dropTable(String name) {
+        return cluster.callLeader(new DropTable(cluster.createRequestId(), Workload.DATABASE, name, false, true));
     }
 
     private CompletableFuture<?> removeRows(Table table, IntPredicate removesDay, DdlCommand command) {
         TableModel.Removal removal = table.model().startRemoval(removesDay);
-        return call(command).thenRun(() -> table.model().finishRemoval(removal));
+        return cluster.callLeader(command).thenRun(() -> table.model().finishRemoval(removal));
     }
 
     private CompletableFuture<Table> createTable() {
@@ -123,23 +161,22 @@ final class TableAdministrator {
                 List.of(0, 1),
                 random.nextInt(1, partitioned ? 3 : 5),
                 partitioned ? new Partitioning(2, PartitionUnit.DAY) : null);
-        return call(new CreateTable(
-                        createRequestId(),
-                        Workload.DATABASE,
-                        new TableDefinition(name, schema, REPLICA_COUNT, Map.of()),
-                        false))
-                .thenCompose(_ -> call(new ReadSnapshot(0, 0, List.of())))
-                .thenApply(snapshot -> requireNonNull(snapshot.catalog())
-                        .findTable(Workload.DATABASE, name)
-                        .orElseThrow())
+        return createTable(name, schema)
                 .thenApply(descriptor -> new Table(descriptor.id(), partitioned, new TableModel(name)));
     }
 
-    private <R> CompletableFuture<R> call(LeaderRequest<R> request) {
-        return cluster.getCoordinatorClient().call(request, TIMEOUT);
+    CompletableFuture<TableDescriptor> createTable(String name, TableSchema schema) {
+        return cluster.callLeader(new CreateTable(
+                        cluster.createRequestId(),
+                        Workload.DATABASE,
+                        new TableDefinition(name, schema, REPLICA_COUNT, Map.of()),
+                        false))
+                .thenCompose(_ -> readCatalog())
+                .thenApply(catalog -> catalog.getTable(Workload.DATABASE, name));
     }
 
-    private UUID createRequestId() {
-        return new UUID(random.nextLong(), random.nextLong());
+    private CompletableFuture<Catalog> readCatalog() {
+        return cluster.callLeader(new ReadSnapshot(0, 0, List.of()))
+                .thenApply(snapshot -> requireNonNull(snapshot.catalog()));
     }
 }

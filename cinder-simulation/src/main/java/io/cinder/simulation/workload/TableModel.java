@@ -2,6 +2,7 @@ package io.cinder.simulation.workload;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.TabletId;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.protocol.transaction.CommittedLoad;
@@ -71,6 +72,20 @@ final class TableModel {
 
     String getName() {
         return name;
+    }
+
+    /// Returns the model of the table after a recovery, which must keep exactly the payloads whose labels it keeps.
+    TableModel copyCommittedPayloads(Predicate<Label> isCommitted) {
+        var copy = new TableModel(name);
+        for (PayloadState state : List.copyOf(payloads.values())) {
+            if (isCommitted.test(state.payload.getLabel())) {
+                copy.recordAttempt(state.payload);
+                if (!payloads.containsKey(state.payload.getConflictingId()) || state.confirmationTime != NEVER) {
+                    copy.checkOutcome(state.payload, new PushOutcome.Loaded());
+                }
+            }
+        }
+        return copy;
     }
 
     long advanceTime() {

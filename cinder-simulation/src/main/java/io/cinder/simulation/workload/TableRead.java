@@ -2,6 +2,7 @@ package io.cinder.simulation.workload;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.PartitionSnapshot;
@@ -30,20 +31,37 @@ final class TableRead {
     private static final Duration CLIENT_TIMEOUT = Duration.ofMillis(2500);
     private static final int MAX_SCAN_DELAY_MILLIS = 300;
 
+    @FunctionalInterface
+    interface TabletCheck {
+        void checkTabletRead(TabletId tabletId, long version, List<Payload.Row> rows);
+    }
+
+    /// Calls [#readReplicas] or [#readThroughRouter].
+    @FunctionalInterface
+    interface Method {
+        CompletableFuture<Optional<String>> runRead(TableRead read);
+    }
+
     private final SimulatedCluster cluster;
-    private final TableModel table;
     private final TableId tableId;
     private final SimulatedNode queryNode;
-    private final long startTime;
+    private final TabletCheck tabletCheck;
+    private final Consumer<List<Payload.Row>> tableCheck;
     private final CompletableFuture<Optional<String>> failureMessage = new CompletableFuture<>();
     private final List<Payload.Row> rows = new ArrayList<>();
+    private int clusterEpoch;
 
-    TableRead(SimulatedCluster cluster, TableAdministrator.Table table, SimulatedNode queryNode) {
+    TableRead(
+            SimulatedCluster cluster,
+            TableId tableId,
+            SimulatedNode queryNode,
+            TabletCheck tabletCheck,
+            Consumer<List<Payload.Row>> tableCheck) {
         this.cluster = cluster;
-        this.table = table.model();
-        this.tableId = table.id();
+        this.tableId = tableId;
         this.queryNode = queryNode;
-        this.startTime = table.model().advanceTime();
+        this.tabletCheck = tabletCheck;
+        this.tableCheck = tableCheck;
     }
 
     /// Reads each tablet from the chosen replica, with no fallback.
@@ -57,15 +75,17 @@ final class TableRead {
     }
 
     private void checkRows(List<Payload.Row> tableRows) {
-        table.checkTableRead(startTime, tableRows);
+        tableCheck.accept(tableRows);
         failureMessage.complete(Optional.empty());
     }
 
     private CompletableFuture<Optional<String>> takeSnapshot(Consumer<TableSnapshot> scanner) {
         cluster.getClientScheduler()
                 .schedule(CLIENT_TIMEOUT, () -> failureMessage.complete(Optional.of("The read timed out")));
-        CompletableFuture<ClusterSnapshot> snapshot =
-                queryNode.submitRequest(node -> node.context().metadata().takeSnapshot(List.of(tableId), STEP_TIMEOUT));
+        CompletableFuture<ClusterSnapshot> snapshot = queryNode.submitRequest(node -> {
+            clusterEpoch = node.context().clusterEpoch();
+            return node.context().metadata().takeSnapshot(List.of(tableId), STEP_TIMEOUT);
+        });
         continueWith(
                 snapshot,
                 result -> Optional.ofNullable(result.tables().get(tableId))
@@ -93,7 +113,8 @@ final class TableRead {
         var checked = new CompletableFuture<Void>();
         continueWith(
                 cluster.getNode(nodeId)
-                        .submitRequest(node -> ReplicaScan.scanReplica(node, tablet.id(), version, delay)),
+                        .submitRequest(
+                                node -> ReplicaScan.scanReplica(node, clusterEpoch, tablet.id(), version, delay)),
                 tabletRows -> {
                     LOG.debug(
                             "Read tabletId={} version={} on nodeId={}: rowCount={}",
@@ -101,7 +122,7 @@ final class TableRead {
                             version,
                             nodeId,
                             tabletRows.size());
-                    table.checkTabletRead(tablet.id(), version, tabletRows);
+                    tabletCheck.checkTabletRead(tablet.id(), version, tabletRows);
                     rows.addAll(tabletRows);
                     checked.complete(null);
                 });

@@ -4,9 +4,11 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,7 @@ public final class Workload {
 
     private static final int READER_COUNT = 2;
     private static final int MAX_ROW_COUNT = 40;
+    private static final int RECENT_PAYLOAD_COUNT = 20;
     private static final double REPEAT_PROBABILITY = 0.15;
     private static final double CONFLICT_PROBABILITY = 0.1;
 
@@ -33,20 +36,39 @@ public final class Workload {
     private final RandomGenerator random;
     private final TableAdministrator administrator;
     private final List<SentPayload> sentPayloads = new ArrayList<>();
-    private boolean stopped;
+    private final boolean usesTwoPhases;
+    private final Optional<FileLoadClient> fileLoads;
+    private final Optional<SimulatedTopic> topic;
+    private Optional<RoutineLoadClient> routineLoad = Optional.empty();
+    private int stopCount;
     private int runningOperationCount;
+    private int labelCount;
     private int answeredReadCount;
     private long nextTwoPhasePayloadId = FIRST_TWO_PHASE_PAYLOAD_ID;
 
+    /// Requires that `cluster` has not started yet.
     public Workload(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
         this.administrator = new TableAdministrator(cluster);
+        this.usesTwoPhases = random.nextInt(3) == 0;
+        this.fileLoads = random.nextInt(3) == 0 ? Optional.of(new FileLoadClient(cluster)) : Optional.empty();
+        this.topic = random.nextInt(4) == 0 ? Optional.of(RoutineLoadClient.connectNodes(cluster)) : Optional.empty();
     }
 
-    /// Creates the tables and starts the clients.
-    public void start() {
-        cluster.getSimulation().await(administrator.createDatabase());
+    public void createTables() {
+        Simulation simulation = cluster.getSimulation();
+        simulation.await(administrator.createDatabase());
+        if (topic.isPresent()) {
+            var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
+            var client = new RoutineLoadClient(
+                    cluster, topic.get(), simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)));
+            simulation.await(client.startJob());
+            routineLoad = Optional.of(client);
+        }
+    }
+
+    public void startClients() {
         int gatewayCount = random.nextInt(2, 6);
         for (int index = 0; index < gatewayCount; index++) {
             repeatOperation(800, this::pushRandomPayload);
@@ -54,24 +76,45 @@ public final class Workload {
         for (int index = 0; index < READER_COUNT; index++) {
             repeatOperation(1200, this::readRandomTable);
         }
-        if (random.nextInt(3) == 0) {
+        if (usesTwoPhases) {
             repeatOperation(800, this::loadInTwoPhases);
             repeatOperation(800, this::loadInTwoPhases);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
-        if (random.nextInt(3) == 0) {
-            var fileLoads = new FileLoadClient(cluster);
+        fileLoads.ifPresent(client -> repeatOperation(
+                3_000,
+                () -> random.nextInt(5) == 0
+                        ? client.overwriteTable(administrator.getTables().getLast())
+                        : client.loadRandomPayload(cluster.drawElement(administrator.getTables()), null)));
+        routineLoad.ifPresent(client -> {
+            repeatOperation(200, client::changeTopic);
+            repeatOperation(20_000, client::interruptJob);
             repeatOperation(
-                    3_000,
-                    () -> random.nextInt(5) == 0
-                            ? fileLoads.overwriteTable(administrator.getTables().getLast())
-                            : fileLoads.loadRandomPayload(cluster.drawElement(administrator.getTables()), null));
-        }
+                    1_000,
+                    () -> countAnswer(client.readTable(cluster.drawElement(cluster.getNodes()), this::readRandomly)));
+        });
     }
 
     /// Lets the running operations finish, and starts no more.
-    public void stop() {
-        stopped = true;
+    public void stopClients() {
+        stopCount++;
+        routineLoad.ifPresent(RoutineLoadClient::endOutage);
+    }
+
+    /// Continues with what a recovery of the coordinators kept. Gateways then repeat payloads that it may have lost.
+    public void adoptRecoveredState() {
+        administrator.adoptRecoveredState();
+        TableModel kept = administrator.getTables().getFirst().model();
+        sentPayloads.removeIf(sent -> !sent.table().getName().equals(kept.getName()));
+        sentPayloads
+                .subList(0, Math.max(0, sentPayloads.size() - RECENT_PAYLOAD_COUNT))
+                .clear();
+        sentPayloads.replaceAll(sent -> new SentPayload(kept, sent.payload()));
+        routineLoad.ifPresent(client -> cluster.getSimulation().await(client.startJob()));
+    }
+
+    public Optional<String> findRoutineLoadBacklog() {
+        return routineLoad.flatMap(RoutineLoadClient::findBacklog);
     }
 
     public int getRunningOperationCount() {
@@ -79,7 +122,7 @@ public final class Workload {
     }
 
     public int getLabelCount() {
-        return sentPayloads.size();
+        return labelCount;
     }
 
     public int getAnsweredReadCount() {
@@ -106,11 +149,14 @@ public final class Workload {
                 .filter(node -> !node.getProcess().isPaused())
                 .toList();
         var reads = new ArrayList<CompletableFuture<Optional<String>>>();
-        for (TableAdministrator.Table table : administrator.getTables()) {
-            IntStream.range(0, TableAdministrator.REPLICA_COUNT)
-                    .forEach(replicaNumber -> reads.add(new TableRead(cluster, table, cluster.drawElement(queryNodes))
-                            .readReplicas(tablet -> chooseRunningReplica(tablet, replicaNumber))));
-        }
+        IntStream.range(0, TableAdministrator.REPLICA_COUNT).forEach(replicaNumber -> {
+            TableRead.Method method = read -> read.readReplicas(tablet -> chooseRunningReplica(tablet, replicaNumber));
+            administrator
+                    .getTables()
+                    .forEach(table ->
+                            reads.add(method.runRead(table.startRead(cluster, cluster.drawElement(queryNodes)))));
+            routineLoad.ifPresent(client -> reads.add(client.readTable(cluster.drawElement(queryNodes), method)));
+        });
         return reads.stream()
                 .map(cluster.getSimulation()::await)
                 .flatMap(Optional::stream)
@@ -146,26 +192,32 @@ public final class Workload {
     }
 
     private SentPayload createPayload() {
-        var payload =
-                new Payload(2L * sentPayloads.size(), 1 + random.nextInt(random.nextBoolean() ? 4 : MAX_ROW_COUNT));
+        var payload = new Payload(2L * labelCount++, 1 + random.nextInt(random.nextBoolean() ? 4 : MAX_ROW_COUNT));
         sentPayloads.add(
                 new SentPayload(cluster.drawElement(administrator.getTables()).model(), payload));
         return sentPayloads.getLast();
     }
 
     private CompletableFuture<?> readRandomTable() {
-        var read = new TableRead(
-                cluster, cluster.drawElement(administrator.getTables()), cluster.drawElement(cluster.getNodes()));
-        CompletableFuture<Optional<String>> result = random.nextBoolean()
+        return countAnswer(readRandomly(cluster.drawElement(administrator.getTables())
+                .startRead(cluster, cluster.drawElement(cluster.getNodes()))));
+    }
+
+    private CompletableFuture<Optional<String>> readRandomly(TableRead read) {
+        return random.nextBoolean()
                 ? read.readThroughRouter()
                 : read.readReplicas(tablet -> cluster.drawElement(tablet.replicaNodeIds()));
+    }
+
+    private CompletableFuture<?> countAnswer(CompletableFuture<Optional<String>> result) {
         return result.thenAccept(failure -> answeredReadCount += failure.isEmpty() ? 1 : 0);
     }
 
     private void repeatOperation(int maxPauseMillis, Supplier<CompletableFuture<?>> operation) {
         Scheduler scheduler = cluster.getClientScheduler();
+        int initialStopCount = stopCount;
         scheduler.schedule(cluster.drawDuration(maxPauseMillis), () -> {
-            if (stopped) {
+            if (stopCount != initialStopCount) {
                 return;
             }
             runningOperationCount++;
@@ -174,7 +226,9 @@ public final class Workload {
                     scheduler,
                     _ -> {
                         runningOperationCount--;
-                        repeatOperation(maxPauseMillis, operation);
+                        if (stopCount == initialStopCount) {
+                            repeatOperation(maxPauseMillis, operation);
+                        }
                     },
                     Workload::failSimulation);
         });

@@ -1,19 +1,47 @@
 package io.cinder.tests.kafka;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.cli.Main;
+import io.cinder.cli.support.Waits;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /// Runs a `cinder` command with the `--kafka` option of a temporary broker, which is a test dependency only.
+/// During `verify`, the broker is restarted again and again.
 public final class WithKafka {
+    private static final Duration BROKER_UPTIME = Duration.ofSeconds(15);
+    /// Outages end both before and after the 10 s in which a request to the broker times out.
+    private static final int MAX_OUTAGE_SECONDS = 15;
+
     private WithKafka() {}
 
     public static void main(String[] arguments) throws Exception {
         int exitCode;
         try (var broker = new KafkaBroker()) {
+            var finished = new CountDownLatch(1);
+            CompletableFuture<Void> restarts = List.of(arguments).contains("verify")
+                    ? CompletableFuture.runAsync(() -> restartUntilFinished(broker, finished))
+                    : CompletableFuture.allOf();
             exitCode = Main.createCommandLine()
                     .execute(Stream.concat(Stream.of(arguments), Stream.of("--kafka", broker.getAddress()))
                             .toArray(String[]::new));
+            finished.countDown();
+            restarts.join();
         }
         System.exit(exitCode);
+    }
+
+    private static void restartUntilFinished(KafkaBroker broker, CountDownLatch finished) {
+        while (!Uninterruptibles.awaitUninterruptibly(finished, BROKER_UPTIME)) {
+            int outageSeconds = RandomGenerator.getDefault().nextInt(MAX_OUTAGE_SECONDS);
+            System.out.printf("Stopping the broker for %d s%n", outageSeconds);
+            broker.stop();
+            Waits.sleepFor(Duration.ofSeconds(outageSeconds));
+            broker.start();
+        }
     }
 }

@@ -1,0 +1,32 @@
+# Recovery with data loss
+
+`coordinator recover --accept-data-loss` had only directed tests, all with a survivor whose log was a prefix of the true one.
+When the simulation first recovered in every seed, 14 of 200 failed.
+
+## Entries that never committed
+
+Twelve seeds gave wrong answers: rows without a label, doubled rows, and Kafka rows that disagreed with their offsets.
+Recovery applied the survivor's whole log, because any entry might have been acknowledged. But a leader that was cut off
+appends commits that the next leader replaces, giving the same tablet versions to other loads. The nodes then held one
+load under a version that the recovered state attributed to another.
+
+| Option | Result |
+|---|---|
+| Nodes discard a version whose transaction differs | Not built. The rows of the replaced commit have been deleted, so the tablet would never be readable again. |
+| Store the commit index only with the next entries | Not built. A recovery would lose the last acknowledged load even if the survivor had acknowledged it itself. |
+| Also write it after each commit, without a sync | **Built.** It costs one write to the page cache per commit. Only a power loss on the survivor loses the last batch of entries. |
+
+## Columns that were added in lost entries
+
+In two seeds compaction never finished. Merged segments carried a column that the recovered schema had never had, so merges
+waited for a schema change. The next `ADD COLUMN` would have reused that column's ID, and with it the stored values. A
+new epoch now skips 10,000 column IDs.
+
+## A sole voter behind its learners
+
+The next 400 seeds found a group that never elected a leader. After a recovery, the survivor is the only voter. It sent an
+entry to a learner, failed to sync it, and at its restart took the learner's longer log as proof of a lost disk. A sole voter
+now syncs before it sends.
+
+Three more failures were errors of the harness. It read replicas below the scan service, which checks the epoch, and it
+chose a survivor with both metadata copies corrupt.
