@@ -1,11 +1,12 @@
 package io.cinder.server.mysql;
 
+import io.cinder.server.sql.ColumnText;
+import io.cinder.server.sql.TextBuffer;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
-import io.cinder.server.sql.ValueText;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,18 +47,14 @@ enum RowFormat {
 
     abstract void writeRow(ByteBuf payload, List<ResultColumn> columns, List<@Nullable Object> row);
 
-    /// Writes a row of a batch in the form of [#TEXT].
-    static void writeTextRow(ByteBuf payload, ColumnBatch batch, int rowIndex, ValueText text) {
-        for (ColumnVector vector : batch.getVectors()) {
-            if (vector.isNull(rowIndex)) {
-                payload.writeByte(Payload.NULL_MARKER);
-            } else if (vector.getType().kind() == TypeKind.BOOLEAN) {
-                Payload.writeString(payload, Boolean.TRUE.equals(vector.getObject(rowIndex)) ? "1" : "0");
-            } else {
-                text.formatValue(vector, rowIndex);
-                Payload.writeLength(payload, text.getLength());
-                payload.writeBytes(text.getBytes(), text.getOffset(), text.getLength());
-            }
-        }
-    }
+    /// Writes a row in the form of [#TEXT]. Short values collect in the empty `buffer`, which is cheaper per value.
+    static void writeTextRow(ByteBuf payload, ColumnText[] columns, int index, TextBuffer buffer) {
+ for (ColumnText column : columns) {
+  if (column.isNull(index)) { buffer.appendByte(Payload.NULL_MARKER); }
+  else if (column.getKind() == TypeKind.BOOLEAN) { buffer.appendByte(1); buffer.appendByte(column.getBytes()[column.getOffset(index)] == 't' ? '1' : '0'); }
+  else if (column.getLength(index) < Payload.NULL_MARKER) { buffer.appendByte(column.getLength(index)); column.appendValue(index, buffer); }
+  else { drainBuffer(buffer, payload); Payload.writeLength(payload, column.getLength(index)); payload.writeBytes(column.getBytes(), column.getOffset(index), column.getLength(index)); } }
+ drainBuffer(buffer, payload); }
+
+ private static void drainBuffer(TextBuffer buffer, ByteBuf payload) { payload.writeBytes(buffer.getBytes(), 0, buffer.getLength()); buffer.clear(); }
 }

@@ -10,16 +10,19 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/// The rows of a query, as objects or as positions in its batches. Not thread-safe.
+/// The rows of a query, as objects or as text. Not thread-safe.
 public final class QueryRows implements Iterator<List<@Nullable Object>> {
-    private final QueryResult result;
+    /// The text of this many values is formatted column by column, and then still in the CPU cache.
+    private static final int SLICE_VALUE_COUNT = 4096;
+
+ private final QueryResult result;
     private long remainingRowCount;
     private @Nullable ColumnBatch batch;
     private int rowIndex;
 
     @FunctionalInterface
     public interface RowWriter {
-        void writeRow(ColumnBatch batch, int rowIndex) throws IOException;
+        void writeRow(ColumnText[] columns, int index) throws IOException;
     }
 
     /// Reads the first batch, so that most errors precede the response.
@@ -49,8 +52,12 @@ public final class QueryRows implements Iterator<List<@Nullable Object>> {
 
     /// Unlike [#next], this allocates no object per value.
     public void writeRemainingRows(RowWriter writer) throws IOException {
-        for (; hasNext(); remainingRowCount--) {
-            writer.writeRow(requireNonNull(batch), rowIndex++);
-        }
+        ColumnText[] columns = result.getColumns().stream().map(_ -> new ColumnText()).toArray(ColumnText[]::new);
+ while (hasNext()) {
+ ColumnBatch rows = requireNonNull(batch);
+ int rowCount = Math.min(rows.getRowCount() - rowIndex, Math.ceilDiv(SLICE_VALUE_COUNT, columns.length));
+ for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) { columns[columnIndex].formatRows(rows.getVector(columnIndex), rowIndex, rowCount); }
+ for (int index = 0; index < rowCount && remainingRowCount != 0; index++, remainingRowCount--) { writer.writeRow(columns, index); }
+ rowIndex += rowCount; }
     }
 }

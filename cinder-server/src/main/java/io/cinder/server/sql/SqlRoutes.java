@@ -73,20 +73,20 @@ public final class SqlRoutes {
                 case StatementResult.Done done -> {
                     writeRows(
                             json,
-                            new StatementResult.Rows(List.of(), Collections.emptyIterator(), OptionalLong.empty()));
+                            new StatementResult.Rows(List.of(), Collections.emptyIterator(), OptionalLong.empty()), output);
                     json.writeNumberField("affectedRows", done.affectedRowCount());
                     if (!done.message().isEmpty()) {
                         json.writeStringField("message", done.message());
                     }
                 }
-                case StatementResult.Rows rows -> writeRows(json, rows);
+                case StatementResult.Rows rows -> writeRows(json, rows, output);
             }
             json.writeEndObject();
             json.writeRaw('\n');
         }
     }
 
-    private static void writeRows(JsonGenerator json, StatementResult.Rows result) throws IOException {
+    private static void writeRows(JsonGenerator json, StatementResult.Rows result, OutputStream output) throws IOException {
         json.writeArrayFieldStart("columns");
         for (ResultColumn column : result.columns()) {
             json.writeStartObject();
@@ -97,8 +97,7 @@ public final class SqlRoutes {
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
         if (result.rows() instanceof QueryRows rows) {
-            var text = new ValueText();
-            rows.writeRemainingRows((batch, rowIndex) -> writeBatchRow(json, batch, rowIndex, text));
+            json.flush(); try (var writer = new JsonRowWriter(output)) { rows.writeRemainingRows(writer); }
         }
         while (result.rows().hasNext()) {
             json.writeStartArray();
@@ -111,26 +110,6 @@ public final class SqlRoutes {
         if (result.snapshotIndex().isPresent()) {
             json.writeNumberField("snapshot", result.snapshotIndex().getAsLong());
         }
-    }
-
-    private static void writeBatchRow(JsonGenerator json, ColumnBatch batch, int rowIndex, ValueText text)
-            throws IOException {
-        json.writeStartArray();
-        for (ColumnVector vector : batch.getVectors()) {
-            if (vector.isNull(rowIndex)) {
-                json.writeNull();
-                continue;
-            }
-            switch (vector.getType().kind()) {
-                case BOOLEAN, FLOAT, DOUBLE -> writeValue(json, vector.getObject(rowIndex));
-                case TINYINT, SMALLINT, INT, BIGINT -> json.writeNumber(((LongVector) vector).getValues()[rowIndex]);
-                default -> {
-                    text.formatValue(vector, rowIndex);
-                    json.writeUTF8String(text.getBytes(), text.getOffset(), text.getLength());
-                }
-            }
-        }
-        json.writeEndArray();
     }
 
     private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {

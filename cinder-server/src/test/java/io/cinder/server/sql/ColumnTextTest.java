@@ -10,8 +10,8 @@ import java.math.BigDecimal;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class ValueTextTest {
-    private final ValueText text = new ValueText();
+class ColumnTextTest {
+    private final ColumnText text = new ColumnText();
 
     @Test
     void equalsTextOfObject() {
@@ -37,8 +37,8 @@ class ValueTextTest {
     private void assertObjectText(DataType type, Object value) {
         ColumnVector vector = ColumnVector.create(type, 1);
         vector.setObject(0, value);
-        text.formatValue(vector, 0);
-        assertThat(new String(text.getBytes(), text.getOffset(), text.getLength(), UTF_8))
+        text.formatRows(vector, 0, 1);
+        assertThat(new String(text.getBytes(), text.getOffset(0), text.getLength(0), UTF_8))
                 .isEqualTo(Values.formatValue(value));
     }
 }

@@ -1,0 +1,92 @@
+package io.cinder.server.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+
+/// Writes the rows of a query as JSON arrays that commas separate. Only strings that need escaping pass through Jackson,
+/// whose checks per value would halve the row rate. Not thread-safe.
+final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
+    private static final JsonFactory JSON = new JsonFactoryBuilder().rootValueSeparator("").disable(StreamWriteFeature.AUTO_CLOSE_TARGET).build();
+    private static final int FLUSH_BYTES = 16 << 10;
+ private static final byte[] NULL_TEXT = "null".getBytes(UTF_8);
+
+    private final OutputStream output;
+    private final JsonGenerator escaper;
+    private final TextBuffer buffer = new TextBuffer();
+    private boolean hasRows;
+
+    JsonRowWriter(OutputStream output) throws IOException {
+        this.output = output;
+        escaper = JSON.createGenerator(output);
+    }
+
+    @Override
+    public void writeRow(ColumnText[] columns, int index) throws IOException {
+        if (hasRows) {
+            buffer.appendByte(',');
+        }
+        hasRows = true;
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            buffer.appendByte(columnIndex == 0 ? '[' : ',');
+            writeValue(columns[columnIndex], index);
+        }
+        buffer.appendByte(']');
+        if (buffer.getLength() >= FLUSH_BYTES) {
+            flushBuffer();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        flushBuffer();
+        escaper.close();
+    }
+
+    private void writeValue(ColumnText column, int index) throws IOException {
+        if (column.isNull(index)) {
+            buffer.appendBytes(NULL_TEXT);
+            return;
+        }
+        switch (column.getKind()) {
+            case BOOLEAN, TINYINT, SMALLINT, INT, BIGINT, FLOAT, DOUBLE -> column.appendValue(index, buffer);
+            case DECIMAL, DATE, DATETIME -> writeQuoted(column, index);
+            case CHAR, VARCHAR, STRING -> writeString(column, index);
+        }
+    }
+
+    private void writeString(ColumnText column, int index) throws IOException {
+        if (needsEscaping(column.getBytes(), column.getOffset(index), column.getLength(index))) {
+            flushBuffer();
+            escaper.writeUTF8String(column.getBytes(), column.getOffset(index), column.getLength(index));
+            escaper.flush();
+        } else {
+            writeQuoted(column, index);
+        }
+    }
+
+    private void writeQuoted(ColumnText column, int index) {
+        buffer.appendByte('"');
+        column.appendValue(index, buffer);
+        buffer.appendByte('"');
+    }
+
+    private static boolean needsEscaping(byte[] bytes, int offset, int length) {
+        for (int position = offset; position < offset + length; position++) {
+            if (Byte.toUnsignedInt(bytes[position]) < ' ' || bytes[position] == '"' || bytes[position] == '\\') {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void flushBuffer() throws IOException {
+        output.write(buffer.getBytes(), 0, buffer.getLength());
+        buffer.clear();
+    }
+}
