@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 ///     Values := int64{rowCount}                                   (twice for wide decimals: high, then low words)
 ///             | endOffset:int32{rowCount} byte*                   (strings; a NULL is empty)
 public final class BatchCodec {
+    /// A decoded part of a few columns then fits the L2 cache.
+    private static final int MAX_PART_ROW_COUNT = 4096;
+
     private BatchCodec() {}
 
     /// Consecutive rows of a batch, with their encoded size.
@@ -37,10 +40,10 @@ public final class BatchCodec {
                     return endOfData();
                 }
                 long sizeBytes = Integer.BYTES + (long) batch.getVectors().size();
+                int maxEndRow = Math.min(stringBytes.length, startRow + MAX_PART_ROW_COUNT);
                 do {
                     sizeBytes += fixedRowBytes + stringBytes[endRow++];
-                } while (endRow < stringBytes.length
-                        && sizeBytes + fixedRowBytes + stringBytes[endRow] <= maxPartBytes);
+                } while (endRow < maxEndRow && sizeBytes + fixedRowBytes + stringBytes[endRow] <= maxPartBytes);
                 return new Part(batch, startRow, endRow, sizeBytes);
             }
         };

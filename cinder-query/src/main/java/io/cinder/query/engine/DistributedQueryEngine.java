@@ -141,10 +141,15 @@ public final class DistributedQueryEngine implements QueryEngine {
                 session,
                 gather -> selectTablets.apply(gather).size());
 
-        var factory = new OperatorFactory(new ExecutionContext(memory, deadline::checkActive), (source, _) -> {
+        var factory = new OperatorFactory(new ExecutionContext(memory, deadline::checkActive), (source, context) -> {
             if (source instanceof PlanNode.Gather gather) {
                 var operator = new GatherOperator(
-                        environment.scheduler(), router, gather, selectTablets.apply(gather), deadline, memory);
+                        environment.scheduler(),
+                        router,
+                        gather,
+                        selectTablets.apply(gather),
+                        deadline,
+                        context.memory());
                 resources.addCleanupAction(operator::close);
                 return operator;
             }

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,11 @@ final class GatherOperator implements Operator {
     private final Scheduler scheduler;
     private final List<DataType> types;
     private final QueryDeadline deadline;
+
     private final MemoryAccount batchMemory;
     private final CompletableFuture<DistributedScan> scan;
     private Iterator<ByteBuffer> batches = Collections.emptyIterator();
+    private boolean hasLastBatches;
 
     GatherOperator(
             Scheduler scheduler,
@@ -34,27 +35,27 @@ final class GatherOperator implements Operator {
             PlanNode.Gather gather,
             List<ScanTarget> targets,
             QueryDeadline deadline,
-            MemoryAccount queryMemory) {
+            MemoryAccount memory) {
         this.scheduler = scheduler;
         this.types = gather.getTypes();
         this.deadline = deadline;
-        this.batchMemory = queryMemory.openChild();
+        this.batchMemory = memory.openChild();
         Duration timeout = deadline.checkActive();
         this.scan = CompletableFuture.supplyAsync(
-                () -> router.startScan(gather.fragment(), targets, timeout, queryMemory), scheduler);
+                () -> router.startScan(gather.fragment(), targets, timeout, memory), scheduler);
     }
 
     @Override
     public @Nullable ColumnBatch readBatch() {
         while (!batches.hasNext()) {
             batches = Collections.emptyIterator();
-            Optional<List<ByteBuffer>> page =
-                    deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readPage, scheduler));
-            if (page.isEmpty()) {
-                batchMemory.close();
+            if (hasLastBatches) {
                 return null;
             }
-            batches = page.get().iterator();
+            DistributedScan.Batches next =
+                    deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readBatches, scheduler));
+            batches = next.encoded().iterator();
+            hasLastBatches = next.isLast();
         }
         ByteBuffer encoded = batches.next();
         // Decoding adds NULL flags and string codes.

@@ -2,6 +2,9 @@ package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.expression.Vectors;
+import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Hash aggregation.
@@ -53,6 +56,11 @@ final class AggregateOperator implements Operator {
             }
             state.addBatch(batch);
         } while (stateContext.memory().getUsedBytes() < maxStateBytes);
-        return state.openResult();
+        ColumnBatch groups = state.getResult();
+        stateContext.memory().addBytes((long) Long.BYTES * groups.getRowCount());
+        // The groups of a partial aggregation are encoded next, which divides them without a copy.
+        return plan.partial()
+                ? new ArrayDeque<>(List.of(groups))::poll
+                : new SliceOperator(groups, Vectors.createRange(0, groups.getRowCount()));
     }
 }

@@ -3,7 +3,6 @@ package io.cinder.query.operator;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.DataType;
-import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
@@ -18,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /// The groups of a hash aggregation, with their accumulated values. One thread at a time.
 final class AggregateState {
-    private final MemoryAccount memory;
+
     private final List<Evaluator> keys;
     private final GroupTable groupTable;
     private final List<RunningCall> calls;
 
     AggregateState(PlanNode.Aggregate plan, ExecutionContext context) {
-        memory = context.memory();
+
         keys = context.compileExpressions(plan.keys());
-        groupTable = new GroupTable(Expression.getTypes(plan.keys()), memory);
+        groupTable = new GroupTable(Expression.getTypes(plan.keys()), context.memory());
         calls = plan.aggregations().stream()
                 .map(call -> new RunningCall(call, context))
                 .toList();
@@ -39,12 +38,12 @@ final class AggregateState {
         }
     }
 
-    Operator openResult() {
+    /// Returns one row per group.
+    ColumnBatch getResult() {
         int groupCount = groupTable.getGroupCount();
         List<ColumnVector> columns = new ArrayList<>(groupTable.decodeKeys());
         calls.forEach(call -> columns.add(call.getResult(groupCount)));
-        memory.addBytes((long) Integer.BYTES * groupCount);
-        return new SliceOperator(new ColumnBatch(columns, groupCount), Vectors.createRange(0, groupCount));
+        return new ColumnBatch(columns, groupCount);
     }
 
     /// Evaluates the arguments of one aggregation and, for DISTINCT, drops those that a group already has.

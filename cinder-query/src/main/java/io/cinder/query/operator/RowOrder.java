@@ -39,8 +39,7 @@ record RowOrder(List<OrderKey> keys) {
 
     /// Returns the indexes of the first `limit` rows in this order. A sort of all rows is stable.
     int[] sortRows(ColumnBatch batch, long limit, ExecutionContext context) {
-        long[] prefixes = new long[batch.getRowCount()];
-        Arrays.setAll(prefixes, row -> getPrefix(batch, row));
+        long[] prefixes = getPrefixes(batch);
         Comparator<Integer> comparator = (left, right) -> {
             if ((left & ACTIVITY_CHECK_MASK) == 0) {
                 context.checkActive();
@@ -63,6 +62,28 @@ record RowOrder(List<OrderKey> keys) {
             }
         }
         return rows.build().toArray();
+    }
+
+    /// Returns the ascending indexes of a superset of the first `limit` rows in this order.
+    int[] selectCandidates(ColumnBatch batch, long limit) {
+        if (limit >= batch.getRowCount()) {
+            return Vectors.createRange(0, batch.getRowCount());
+        }
+        long[] prefixes = getPrefixes(batch);
+        long[] sortedPrefixes = prefixes.clone();
+        Arrays.sort(sortedPrefixes);
+        long maxPrefix = sortedPrefixes[(int) limit - 1];
+        return IntStream.range(0, prefixes.length)
+                .filter(row -> prefixes[row] <= maxPrefix)
+                .toArray();
+    }
+
+    private long[] getPrefixes(ColumnBatch batch) {
+        long[] prefixes = new long[batch.getRowCount()];
+        for (int row = 0; row < prefixes.length; row++) {
+            prefixes[row] = getPrefix(batch, row);
+        }
+        return prefixes;
     }
 
     /// Abbreviates the first key: a row with a lower prefix precedes one with a higher prefix.

@@ -6,6 +6,7 @@ import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
+import io.cinder.sql.expression.Casts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,7 +53,8 @@ final class SketchAccumulator implements Accumulator {
                 memory.growDictionary(states.getDictionary(), 1, state.length);
                 states.getCodes()[group] = states.getDictionary().addEntry(state, 0, state.length);
             } else {
-                result.setObject(group, sketches.get(group).getEstimate());
+                Object estimate = sketches.get(group).getEstimate();
+                result.setObject(group, estimate == null ? null : Casts.castValue(estimate, result.getType()));
             }
         }
         return result;

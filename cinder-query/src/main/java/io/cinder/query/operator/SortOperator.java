@@ -39,7 +39,7 @@ final class SortOperator implements Operator {
             if (isTruncated) {
                 buffer.appendRows(batch, order.selectPrecedingRows(batch, buffer.getRows(), (int) limit - 1));
             } else {
-                buffer.appendBatch(batch);
+                buffer.appendRows(batch, order.selectCandidates(batch, limit));
             }
             if (buffer.getRowCount() / 2 >= limit) {
                 buffer = keepFirstRows(buffer);

@@ -62,6 +62,9 @@ public final class DistributedScan {
         }
     }
 
+    /// @param encoded in the form of [io.cinder.core.batch.BatchCodec]
+    public record Batches(List<ByteBuffer> encoded, boolean isLast) {}
+
     private record Attempt(RemoteScan scan, List<Tablet> tablets) {}
 
     private final ScanRouter router;
@@ -81,7 +84,7 @@ public final class DistributedScan {
 
     private boolean isSplit;
     private Cancellable hedgeTimer = () -> {};
-    private @Nullable CompletableFuture<Optional<List<ByteBuffer>>> reader;
+    private @Nullable CompletableFuture<Batches> reader;
     private @Nullable CinderException failure;
 
     DistributedScan(
@@ -100,9 +103,9 @@ public final class DistributedScan {
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
 
-    /// Returns the next batches in the form of [BatchCodec], or nothing at the end. One read at a time.
-    public CompletableFuture<Optional<List<ByteBuffer>>> readPage() {
-        var result = new CompletableFuture<Optional<List<ByteBuffer>>>();
+    /// Returns all accepted batches that were not yet read, as soon as there are any. One read at a time.
+    public CompletableFuture<Batches> readBatches() {
+        var result = new CompletableFuture<Batches>();
         reader = result;
         readerBytes = 0;
         updateMemoryUsage();
@@ -282,15 +285,21 @@ public final class DistributedScan {
     private void scheduleHedge(Duration delay) {
         hedgeTimer.cancel();
         if (failure == null && tablets.stream().anyMatch(tablet -> !tablet.isAccepted)) {
-            hedgeTimer = scheduler.schedule(delay, () -> {
-                sendAttempts(
-                        tablets.stream()
-                                .filter(tablet -> !tablet.pendingAttempts.isEmpty())
-                                .toList(),
-                        "hedge");
-                scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
-            });
+            hedgeTimer = scheduler.schedule(delay, () -> sendHedges(delay));
         }
+    }
+
+    /// After a long `delay`, a hedge needs no token, so a stalled node never blocks a scan.
+    private void sendHedges(Duration delay) {
+        boolean isStalled = delay.compareTo(config.hedgeDelay().multipliedBy(SILENT_HEDGE_FACTOR)) >= 0;
+        if (!pendingAttempts.isEmpty() && (isStalled || router.getHedgeBudget().tryTakeToken())) {
+            sendAttempts(
+                    tablets.stream()
+                            .filter(tablet -> !tablet.pendingAttempts.isEmpty())
+                            .toList(),
+                    "hedge");
+        }
+        scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
     }
 
     private void removePending(Attempt attempt) {
@@ -309,15 +318,19 @@ public final class DistributedScan {
             return;
         }
         reader = null;
+        List<ByteBuffer> batches = new ArrayList<>();
+        while (failure == null && !readableAttempts.isEmpty()) {
+            batches.addAll(consumeBatches(readableAttempts.remove()));
+        }
         if (failure != null) {
             result.completeExceptionally(failure);
         } else {
-            result.complete(Optional.ofNullable(readableAttempts.poll()).map(this::consumeBatches));
+            result.complete(new Batches(batches, unreadTabletCount == 0));
         }
     }
 
     private List<ByteBuffer> consumeBatches(Attempt attempt) {
-        readerBytes = attempt.scan().getBufferedBytes();
+        readerBytes += attempt.scan().getBufferedBytes();
         List<ByteBuffer> batches = attempt.scan().takeBatches();
         if (attempt.scan().isComplete()) {
             acceptedAttempts.remove(attempt);

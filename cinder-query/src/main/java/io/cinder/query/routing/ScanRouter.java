@@ -30,6 +30,7 @@ public final class ScanRouter {
     private final RoutingConfig config;
 
     private final Counter requestCount;
+    private final HedgeBudget hedgeBudget;
     private final Map<NodeId, Long> avoidedUntilNanos = new HashMap<>();
 
     /// @param findNode such as [MetadataClient#findCachedNode]
@@ -46,6 +47,7 @@ public final class ScanRouter {
         this.findNode = findNode;
         this.config = config;
 
+        hedgeBudget = new HedgeBudget(environment.scheduler().getNanoTime());
         requestCount = Counter.builder()
                 .name("cinder_query_scan_requests_total")
                 .help("Scans sent to nodes, by reason: first, split, hedge or retry")
@@ -59,6 +61,7 @@ public final class ScanRouter {
     public DistributedScan startScan(
             PlanNode fragment, List<ScanTarget> targets, Duration timeout, MemoryAccount memory) {
         var scan = new DistributedScan(this, environment, config, memory.openChild(), fragment, timeout);
+        hedgeBudget.recordScan(environment.scheduler().getNanoTime());
         scan.start(targets);
         return scan;
     }
@@ -77,6 +80,10 @@ public final class ScanRouter {
 
     int getClusterEpoch() {
         return clusterEpoch;
+    }
+
+    HedgeBudget getHedgeBudget() {
+        return hedgeBudget;
     }
 
     void countRequest(String reason) {

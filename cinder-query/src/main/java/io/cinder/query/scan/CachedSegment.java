@@ -1,7 +1,5 @@
 package io.cinder.query.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.query.memory.MemoryAccount;
@@ -21,28 +19,24 @@ final class CachedSegment {
 
     private final ChunkCache cache;
     private final Segment segment;
+    private final int rowGroupCount;
 
-    /// By row group. Entries are immutable, so a reader without the lock at worst misses one.
-    private final @Nullable Entry[] entries;
+    private final EntryTable<ColumnChunk> chunks;
+    private final EntryTable<@Nullable RunIndex> indexes;
 
     private long sizeBytes;
     private boolean isReleased;
     private volatile @Nullable VersionFilter lastFilter;
 
-    /// An element of a linked list.
-    ///
-    /// @param value a [ColumnChunk], or if `isIndex`, a [RunIndex] or null for a chunk that has none
-    private record Entry(
-            int columnId,
-            boolean isIndex,
-            @Nullable Object value,
-            long sizeBytes,
-            @Nullable Entry next) {}
+    private record Entry<T extends @Nullable Object>(
+            int columnId, T value, long sizeBytes, @Nullable Entry<T> next) {}
 
     CachedSegment(ChunkCache cache, Segment segment) {
         this.cache = cache;
         this.segment = segment;
-        entries = new Entry[segment.getRowGroupCount()];
+        rowGroupCount = segment.getRowGroupCount();
+        indexes = new EntryTable<>();
+        chunks = new EntryTable<>();
     }
 
     Segment getSegment() {
@@ -50,7 +44,7 @@ final class CachedSegment {
     }
 
     int getRowGroupCount() {
-        return entries.length;
+        return rowGroupCount;
     }
 
     VersionFilter getVersionFilter(VersionSet visibleVersions) {
@@ -65,10 +59,10 @@ final class CachedSegment {
     /// Passes the memory of the chunk to `addBytes` before it is allocated. It does so for a hit too, because the
     /// caller can hold the chunk beyond its eviction.
     ColumnChunk readChunk(int rowGroupIndex, Column column, LongConsumer addBytes) {
-        Entry entry = findEntry(rowGroupIndex, column, false);
+        Entry<ColumnChunk> entry = chunks.findEntry(rowGroupIndex, column);
         if (entry != null) {
             addBytes.accept(entry.sizeBytes());
-            return (ColumnChunk) requireNonNull(entry.value());
+            return entry.value();
         }
         long chunkBytes = getEncodedBytes(rowGroupIndex, column);
         addBytes.accept(chunkBytes);
@@ -81,27 +75,29 @@ final class CachedSegment {
             addBytes.accept(-dictionaryBytes);
             chunkBytes += dictionaryBytes;
         }
-        addEntry(rowGroupIndex, column, false, chunk, chunkBytes);
+        chunks.addEntry(rowGroupIndex, column, chunk, chunkBytes);
         return chunk;
     }
 
     /// Returns null if the chunk does not qualify for an index.
     @Nullable
     RunIndex findRunIndex(int rowGroupIndex, Column column, MemoryAccount chunkMemory) {
-        Entry entry = findEntry(rowGroupIndex, column, true);
+        Entry<@Nullable RunIndex> entry = indexes.findEntry(rowGroupIndex, column);
         if (entry != null) {
-            return (RunIndex) entry.value();
+            return entry.value();
         }
         RunIndex index =
                 RunIndex.tryBuild(readChunk(rowGroupIndex, column, chunkMemory::ensureSizeBytes), column.type());
-        addEntry(rowGroupIndex, column, true, index, ENTRY_OVERHEAD_BYTES + (index == null ? 0 : index.getSizeBytes()));
+        indexes.addEntry(
+                rowGroupIndex, column, index, ENTRY_OVERHEAD_BYTES + (index == null ? 0 : index.getSizeBytes()));
         return index;
     }
 
     /// Drops all entries, and returns their size. The caller holds the cache's lock.
     long releaseEntries() {
         isReleased = true;
-        Arrays.fill(entries, null);
+        chunks.clear();
+        indexes.clear();
         return sizeBytes;
     }
 
@@ -112,22 +108,33 @@ final class CachedSegment {
                 + segment.getChunkSizeBytes(rowGroupIndex, column);
     }
 
-    private @Nullable Entry findEntry(int rowGroupIndex, Column column, boolean isIndex) {
-        Entry entry = entries[rowGroupIndex];
-        while (entry != null && (entry.columnId() != column.id() || entry.isIndex() != isIndex)) {
-            entry = entry.next();
-        }
-        return entry;
-    }
+    /// A linked list for each row group. Entries are immutable, so a reader without the lock at worst misses one.
+    private final class EntryTable<T extends @Nullable Object> {
+        @SuppressWarnings("unchecked") // The array is private.
+        private final @Nullable Entry<T>[] heads = (Entry<T>[]) new Entry<?>[rowGroupCount];
 
-    private void addEntry(int rowGroupIndex, Column column, boolean isIndex, @Nullable Object value, long entryBytes) {
-        synchronized (cache) {
-            if (!isReleased
-                    && findEntry(rowGroupIndex, column, isIndex) == null
-                    && cache.tryAddBytes(this, entryBytes)) {
-                entries[rowGroupIndex] = new Entry(column.id(), isIndex, value, entryBytes, entries[rowGroupIndex]);
-                sizeBytes += entryBytes;
+        @Nullable
+        Entry<T> findEntry(int rowGroupIndex, Column column) {
+            Entry<T> entry = heads[rowGroupIndex];
+            while (entry != null && entry.columnId() != column.id()) {
+                entry = entry.next();
             }
+            return entry;
+        }
+
+        void addEntry(int rowGroupIndex, Column column, T value, long entryBytes) {
+            synchronized (cache) {
+                if (!isReleased
+                        && findEntry(rowGroupIndex, column) == null
+                        && cache.tryAddBytes(CachedSegment.this, entryBytes)) {
+                    heads[rowGroupIndex] = new Entry<>(column.id(), value, entryBytes, heads[rowGroupIndex]);
+                    sizeBytes += entryBytes;
+                }
+            }
+        }
+
+        void clear() {
+            Arrays.fill(heads, null);
         }
     }
 }

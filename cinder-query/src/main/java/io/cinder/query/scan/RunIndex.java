@@ -1,5 +1,7 @@
 package io.cinder.query.scan;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.schema.DataType;
 import io.cinder.storage.segment.ColumnChunk;
@@ -33,13 +35,12 @@ final class RunIndex {
         for (int start = 0; start < chunk.getRowCount(); start += Segment.BLOCK_ROW_COUNT) {
             int end = Math.min(chunk.getRowCount(), start + Segment.BLOCK_ROW_COUNT);
             chunk.decodeRows(start, end, block);
-            if (values.length < runCount + end - start) {
-                values = Arrays.copyOf(values, 2 * runCount + end - start);
-                firstRows = Arrays.copyOf(firstRows, values.length);
-            }
+
             for (int row = start; row < end; row++) {
                 long value = block.getValues()[row - start];
                 if (runCount == 0 || value > values[runCount - 1]) {
+                    values = Longs.ensureCapacity(values, runCount + 1, runCount);
+                    firstRows = Ints.ensureCapacity(firstRows, runCount + 1, runCount);
                     values[runCount] = value;
                     firstRows[runCount++] = row;
                 } else if (value < values[runCount - 1]) {

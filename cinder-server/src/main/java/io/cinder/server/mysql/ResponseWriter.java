@@ -1,6 +1,5 @@
 package io.cinder.server.mysql;
 
-import io.cinder.server.sql.TextBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.error.CinderException;
@@ -10,6 +9,7 @@ import io.cinder.core.schema.TypeKind;
 import io.cinder.query.ResultColumn;
 import io.cinder.server.sql.QueryRows;
 import io.cinder.server.sql.StatementResult;
+import io.cinder.server.sql.TextBuffer;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Collections;
@@ -79,7 +79,9 @@ final class ResponseWriter {
         channel.endPacket();
         writeColumns(result.columns());
         if (format == RowFormat.TEXT && result.rows() instanceof QueryRows rows) {
-            var buffer = new TextBuffer(); rows.writeRemainingRows((columns, index) -> { RowFormat.writeTextRow(channel.startPacket(), columns, index, buffer);
+            var buffer = new TextBuffer();
+            rows.writeRemainingRows((columns, index) -> {
+                RowFormat.writeTextRow(channel.startPacket(), columns, index, buffer);
                 channel.endPacket();
             });
         }

@@ -1,12 +1,10 @@
 package io.cinder.server.mysql;
 
-import io.cinder.server.sql.ColumnText;
-import io.cinder.server.sql.TextBuffer;
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
+import io.cinder.server.sql.ColumnText;
+import io.cinder.server.sql.TextBuffer;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +47,26 @@ enum RowFormat {
 
     /// Writes a row in the form of [#TEXT]. Short values collect in the empty `buffer`, which is cheaper per value.
     static void writeTextRow(ByteBuf payload, ColumnText[] columns, int index, TextBuffer buffer) {
- for (ColumnText column : columns) {
-  if (column.isNull(index)) { buffer.appendByte(Payload.NULL_MARKER); }
-  else if (column.getKind() == TypeKind.BOOLEAN) { buffer.appendByte(1); buffer.appendByte(column.getBytes()[column.getOffset(index)] == 't' ? '1' : '0'); }
-  else if (column.getLength(index) < Payload.NULL_MARKER) { buffer.appendByte(column.getLength(index)); column.appendValue(index, buffer); }
-  else { drainBuffer(buffer, payload); Payload.writeLength(payload, column.getLength(index)); payload.writeBytes(column.getBytes(), column.getOffset(index), column.getLength(index)); } }
- drainBuffer(buffer, payload); }
+        for (ColumnText column : columns) {
+            if (column.isNull(index)) {
+                buffer.appendByte(Payload.NULL_MARKER);
+            } else if (column.getKind() == TypeKind.BOOLEAN) {
+                buffer.appendByte(1);
+                buffer.appendByte(column.getBytes()[column.getOffset(index)] == 't' ? '1' : '0');
+            } else if (column.getLength(index) < Payload.NULL_MARKER) {
+                buffer.appendByte(column.getLength(index));
+                column.appendValue(index, buffer);
+            } else {
+                drainBuffer(buffer, payload);
+                Payload.writeLength(payload, column.getLength(index));
+                payload.writeBytes(column.getBytes(), column.getOffset(index), column.getLength(index));
+            }
+        }
+        drainBuffer(buffer, payload);
+    }
 
- private static void drainBuffer(TextBuffer buffer, ByteBuf payload) { payload.writeBytes(buffer.getBytes(), 0, buffer.getLength()); buffer.clear(); }
+    private static void drainBuffer(TextBuffer buffer, ByteBuf payload) {
+        payload.writeBytes(buffer.getBytes(), 0, buffer.getLength());
+        buffer.clear();
+    }
 }

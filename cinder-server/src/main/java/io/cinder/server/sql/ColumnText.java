@@ -1,15 +1,16 @@
 package io.cinder.server.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
 import io.cinder.core.batch.ColumnVector;
-import java.time.LocalDate;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.TypeKind;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cinder.core.schema.Values;
-import static java.util.Objects.requireNonNull;
-import com.google.common.math.LongMath;
+import java.time.LocalDate;
 
 /// The UTF-8 form of [Values#formatValue] for a range of rows of one vector. The frequent types allocate nothing. Not
 /// thread-safe.
@@ -90,8 +91,10 @@ public final class ColumnText {
     }
 
     private void formatValue(ColumnVector vector, int row) {
-        if (!(vector instanceof LongVector longs && tryFormatLong(longs.getValues()[row], vector.getType().scale()))) {
-            formatted.appendBytes(Values.formatValue(requireNonNull(vector.getObject(row))).getBytes(UTF_8));
+        if (!(vector instanceof LongVector longs
+                && tryFormatLong(longs.getValues()[row], vector.getType().scale()))) {
+            formatted.appendBytes(
+                    Values.formatValue(requireNonNull(vector.getObject(row))).getBytes(UTF_8));
         }
     }
 

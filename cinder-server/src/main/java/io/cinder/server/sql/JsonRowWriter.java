@@ -1,20 +1,25 @@
 package io.cinder.server.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.Closeable;
-import java.io.IOException;
-import java.io.OutputStream;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
 
-/// Writes the rows of a query as JSON arrays that commas separate. Only strings that need escaping pass through Jackson,
+/// Writes the rows of a query as JSON arrays that commas separate. Only strings that need escaping pass through
+/// Jackson,
 /// whose checks per value would halve the row rate. Not thread-safe.
 final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
-    private static final JsonFactory JSON = new JsonFactoryBuilder().rootValueSeparator("").disable(StreamWriteFeature.AUTO_CLOSE_TARGET).build();
+    private static final JsonFactory JSON = new JsonFactoryBuilder()
+            .rootValueSeparator("")
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
     private static final int FLUSH_BYTES = 16 << 10;
- private static final byte[] NULL_TEXT = "null".getBytes(UTF_8);
+    private static final byte[] NULL_TEXT = "null".getBytes(UTF_8);
 
     private final OutputStream output;
     private final JsonGenerator escaper;

@@ -15,7 +15,7 @@ public final class QueryRows implements Iterator<List<@Nullable Object>> {
     /// The text of this many values is formatted column by column, and then still in the CPU cache.
     private static final int SLICE_VALUE_COUNT = 4096;
 
- private final QueryResult result;
+    private final QueryResult result;
     private long remainingRowCount;
     private @Nullable ColumnBatch batch;
     private int rowIndex;
@@ -52,12 +52,18 @@ public final class QueryRows implements Iterator<List<@Nullable Object>> {
 
     /// Unlike [#next], this allocates no object per value.
     public void writeRemainingRows(RowWriter writer) throws IOException {
-        ColumnText[] columns = result.getColumns().stream().map(_ -> new ColumnText()).toArray(ColumnText[]::new);
- while (hasNext()) {
- ColumnBatch rows = requireNonNull(batch);
- int rowCount = Math.min(rows.getRowCount() - rowIndex, Math.ceilDiv(SLICE_VALUE_COUNT, columns.length));
- for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) { columns[columnIndex].formatRows(rows.getVector(columnIndex), rowIndex, rowCount); }
- for (int index = 0; index < rowCount && remainingRowCount != 0; index++, remainingRowCount--) { writer.writeRow(columns, index); }
- rowIndex += rowCount; }
+        ColumnText[] columns =
+                result.getColumns().stream().map(_ -> new ColumnText()).toArray(ColumnText[]::new);
+        while (hasNext()) {
+            ColumnBatch rows = requireNonNull(batch);
+            int rowCount = Math.min(rows.getRowCount() - rowIndex, Math.ceilDiv(SLICE_VALUE_COUNT, columns.length));
+            for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+                columns[columnIndex].formatRows(rows.getVector(columnIndex), rowIndex, rowCount);
+            }
+            for (int index = 0; index < rowCount && remainingRowCount != 0; index++, remainingRowCount--) {
+                writer.writeRow(columns, index);
+            }
+            rowIndex += rowCount;
+        }
     }
 }

@@ -3,9 +3,6 @@ package io.cinder.server.sql;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.ColumnVector;
-import io.cinder.core.batch.LongVector;
 import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
 import io.cinder.server.http.HttpExchange;
@@ -73,7 +70,8 @@ public final class SqlRoutes {
                 case StatementResult.Done done -> {
                     writeRows(
                             json,
-                            new StatementResult.Rows(List.of(), Collections.emptyIterator(), OptionalLong.empty()), output);
+                            new StatementResult.Rows(List.of(), Collections.emptyIterator(), OptionalLong.empty()),
+                            output);
                     json.writeNumberField("affectedRows", done.affectedRowCount());
                     if (!done.message().isEmpty()) {
                         json.writeStringField("message", done.message());
@@ -86,7 +84,8 @@ public final class SqlRoutes {
         }
     }
 
-    private static void writeRows(JsonGenerator json, StatementResult.Rows result, OutputStream output) throws IOException {
+    private static void writeRows(JsonGenerator json, StatementResult.Rows result, OutputStream output)
+            throws IOException {
         json.writeArrayFieldStart("columns");
         for (ResultColumn column : result.columns()) {
             json.writeStartObject();
@@ -97,7 +96,10 @@ public final class SqlRoutes {
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
         if (result.rows() instanceof QueryRows rows) {
-            json.flush(); try (var writer = new JsonRowWriter(output)) { rows.writeRemainingRows(writer); }
+            json.flush();
+            try (var writer = new JsonRowWriter(output)) {
+                rows.writeRemainingRows(writer);
+            }
         }
         while (result.rows().hasNext()) {
             json.writeStartArray();

@@ -1,10 +1,10 @@
 package io.cinder.server.sql;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
 import io.cinder.core.batch.StringDictionary;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /// A growing array of bytes for result rows. Unlike a `ByteBuf`, it has no reference count to check for each byte, and
 /// it copies short values as words. Not thread-safe.
@@ -65,7 +65,8 @@ public final class TextBuffer {
         }
     }
 
-    /// Splits eight digits into two, four and eight lanes of one word. Each step divides all lanes by one multiplication.
+    /// Splits eight digits into two, four and eight lanes of one word. Each step divides all lanes by one
+    /// multiplication.
     private void appendDigitWord(long value, int minDigitCount) {
         long quads = (value / 10_000) | ((value % 10_000) << 32);
         long hundreds = ((quads * 10_486) >>> 20) & 0x0000_007F_0000_007FL;

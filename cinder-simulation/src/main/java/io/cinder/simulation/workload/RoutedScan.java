@@ -36,14 +36,11 @@ final class RoutedScan {
 
     private static CompletableFuture<List<Payload.Row>> readPages(
             DistributedScan scan, TableSchema schema, List<Payload.Row> rows) {
-        return scan.readPage().thenCompose(page -> {
-            if (page.isEmpty()) {
-                return CompletableFuture.completedFuture(rows);
-            }
-            page.get()
+        return scan.readBatches().thenCompose(batches -> {
+            batches.encoded()
                     .forEach(encodedBatch ->
                             addRows(BatchCodec.decodeBatch(encodedBatch, schema.getColumnTypes()), schema, rows));
-            return readPages(scan, schema, rows);
+            return batches.isLast() ? CompletableFuture.completedFuture(rows) : readPages(scan, schema, rows);
         });
     }
 

@@ -13,6 +13,9 @@ final class VectorBitUnpacker {
     /// A value starts up to 31 bits into its first word, and that up to 7 bits into its first byte.
     private static final int MAX_BIT_WIDTH = Long.SIZE - 31 - 7;
 
+    /// The scalar loop is as fast for fewer values.
+    private static final int MIN_VALUE_COUNT = 64;
+
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTEGERS = IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
@@ -31,15 +34,22 @@ final class VectorBitUnpacker {
     /// Unpacks as many leading values as it can, and returns their count.
     static int unpackValues(
             byte[] bytes, int position, int count, long base, int bitWidth, long[] target, int targetOffset) {
-        if (bitWidth > MAX_BIT_WIDTH) {
+        long loadableBits = (long) Byte.SIZE * (bytes.length - BYTES.length() - position);
+        int endIndex = LONGS.loopBound(Math.clamp(loadableBits / bitWidth, 0, count));
+        if (bitWidth > MAX_BIT_WIDTH || endIndex < MIN_VALUE_COUNT) {
             return 0;
         }
+        unpackVectors(bytes, position, endIndex, base, bitWidth, target, targetOffset);
+        return endIndex;
+    }
+
+    /// Has no rare branch, because after a deoptimization each vector operation allocates until it is compiled again.
+    private static void unpackVectors(
+            byte[] bytes, int position, int endIndex, long base, int bitWidth, long[] target, int targetOffset) {
         IntVector words = IntVector.fromArray(INTEGERS, WORD_INDEXES, bitWidth * INTEGERS.length());
         LongVector shifts = LongVector.fromArray(LONGS, BIT_OFFSETS, bitWidth * LONGS.length())
                 .and(Integer.SIZE - 1);
         long mask = (1L << bitWidth) - 1;
-        long loadableBits = (long) Byte.SIZE * (bytes.length - BYTES.length() - position);
-        int endIndex = LONGS.loopBound(Math.clamp(loadableBits / bitWidth, 0, count));
         for (int index = 0; index < endIndex; index += LONGS.length()) {
             int bitOffset = index * bitWidth;
             words.selectFrom(ByteVector.fromArray(BYTES, bytes, position + (bitOffset >>> 3))
@@ -50,6 +60,5 @@ final class VectorBitUnpacker {
                     .add(base)
                     .intoArray(target, targetOffset + index);
         }
-        return endIndex;
     }
 }

@@ -1,0 +1,29 @@
+package io.cinder.query.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class HedgeBudgetTest {
+    private final HedgeBudget budget = new HedgeBudget(0);
+
+    @Test
+    void allowsFewHedgesWhenManyScansAreSlow() {
+        assertThat(countHedges(Duration.ofMillis(1))).isBetween(50, 100);
+    }
+
+    @Test
+    void allowsEveryHedgeWhenScansAreRare() {
+        assertThat(countHedges(Duration.ofSeconds(1))).isEqualTo(1000);
+    }
+
+    private int countHedges(Duration scanInterval) {
+        int hedgeCount = 0;
+        for (int scanIndex = 0; scanIndex < 1000; scanIndex++) {
+            budget.recordScan(scanIndex * scanInterval.toNanos());
+            hedgeCount += budget.tryTakeToken() ? 1 : 0;
+        }
+        return hedgeCount;
+    }
+}
