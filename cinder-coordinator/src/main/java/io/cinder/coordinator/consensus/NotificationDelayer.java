@@ -1,5 +1,6 @@
 package io.cinder.coordinator.consensus;
 
+import org.jspecify.annotations.Nullable;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.transport.Address;
@@ -18,7 +19,8 @@ final class NotificationDelayer {
 
     private static final class Follower {
         private long sentCommitIndex;
-        private Cancellable delayedSend = () -> {};
+        private @Nullable Cancellable timer;
+private Runnable newestSend = () -> {};
     }
 
     private final Scheduler scheduler;
@@ -42,18 +44,16 @@ final class NotificationDelayer {
             return;
         }
         Follower follower = followers.computeIfAbsent(target, _ -> new Follower());
-        follower.delayedSend.cancel();
-        Runnable send = () -> {
+        follower.newestSend = () -> {
+if (follower.timer != null) { follower.timer.cancel(); follower.timer = null; }
             follower.sentCommitIndex = request.commitIndex();
             sender.accept(target, envelope);
         };
         // The leader numbers each request whose answer it needs: those with entries, and those for a read.
-        if (request.sequence().flowControlNumber() == 0
-                && request.commitIndex() > follower.sentCommitIndex
-                && follower.sentCommitIndex >= readIndex) {
-            follower.delayedSend = scheduler.schedule(MAX_DELAY, send);
-        } else {
-            send.run();
-        }
+        if (request.sequence().flowControlNumber() != 0 || request.commitIndex() <= follower.sentCommitIndex || follower.sentCommitIndex < readIndex) {
+follower.newestSend.run();
+} else if (follower.timer == null) {
+follower.timer = scheduler.schedule(MAX_DELAY, () -> follower.newestSend.run());
+}
     }
 }
