@@ -1,5 +1,7 @@
 package io.cinder.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.Label;
@@ -35,26 +37,28 @@ class OrphanedTransactionTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation);
 
-    @Test
-    void abortsTransactionOfLateDuplicateBeginAndKeepsSlowLoad() {
+    /// A late copy of a push's request only reserves an ID.
+@ParameterizedTest
+@CsvSource({"INSERT, PREPARE", "PUSH, ABORTED"})
+void abortsTransactionOfLateDuplicateBeginAndKeepsSlowLoad(LoadSource source, LabelState stateAfterCopy) {
         cluster.start();
         createTable();
         SimulatedNode node = cluster.getNodes().getFirst();
         TransactionFactory factory = node.findServices().orElseThrow().loader().transactions();
-        beginTransaction(factory, "slow");
+        beginTransaction(factory, "slow", source);
         List<Frame> frames = new ArrayList<>();
         simulation
                 .getNetwork()
                 .setFrameFilter(
                         frame -> !frame.source().equals(node.getProcess().getAddress()) || frames.add(frame));
-        LoadTransaction original = beginTransaction(factory, "repeated");
+        LoadTransaction original = beginTransaction(factory, "repeated", source);
         simulation.getNetwork().clearFaults();
         original.abort("The client disconnected");
         simulation.runFor(Duration.ofSeconds(1));
 
         frames.forEach(simulation.getNetwork()::deliverFrame);
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(readLabelState(factory, "repeated")).isEqualTo(LabelState.PREPARE);
+        assertThat(readLabelState(factory, "repeated")).isEqualTo(stateAfterCopy);
 
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(readLabelState(factory, "repeated")).isEqualTo(LabelState.ABORTED);
@@ -95,8 +99,8 @@ class OrphanedTransactionTest {
                 TIMEOUT));
     }
 
-    private LoadTransaction beginTransaction(TransactionFactory factory, String label) {
-        var request = new TransactionRequest("retail", "sales", new Label(label), "root", TIMEOUT, LoadSource.PUSH);
+    private LoadTransaction beginTransaction(TransactionFactory factory, String label, LoadSource source) {
+var request = new TransactionRequest("retail", "sales", new Label(label), "root", TIMEOUT, source);
         return ((BeginOutcome.Started) simulation.await(factory.beginTransaction(request))).transaction();
     }
 
