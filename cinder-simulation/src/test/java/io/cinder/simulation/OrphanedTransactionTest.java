@@ -1,7 +1,5 @@
 package io.cinder.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.Label;
@@ -30,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OrphanedTransactionTest {
     private static final Duration TIMEOUT = Duration.ofHours(1);
@@ -38,9 +38,9 @@ class OrphanedTransactionTest {
     private final SimulatedCluster cluster = new SimulatedCluster(simulation);
 
     /// A late copy of a push's request only reserves an ID.
-@ParameterizedTest
-@CsvSource({"INSERT, PREPARE", "PUSH, ABORTED"})
-void abortsTransactionOfLateDuplicateBeginAndKeepsSlowLoad(LoadSource source, LabelState stateAfterCopy) {
+    @ParameterizedTest
+    @CsvSource({"INSERT, PREPARE", "PUSH, ABORTED"})
+    void abortsTransactionOfLateDuplicateBeginAndKeepsSlowLoad(LoadSource source, LabelState stateAfterCopy) {
         cluster.start();
         createTable();
         SimulatedNode node = cluster.getNodes().getFirst();
@@ -100,7 +100,7 @@ void abortsTransactionOfLateDuplicateBeginAndKeepsSlowLoad(LoadSource source, La
     }
 
     private LoadTransaction beginTransaction(TransactionFactory factory, String label, LoadSource source) {
-var request = new TransactionRequest("retail", "sales", new Label(label), "root", TIMEOUT, source);
+        var request = new TransactionRequest("retail", "sales", new Label(label), "root", TIMEOUT, source);
         return ((BeginOutcome.Started) simulation.await(factory.beginTransaction(request))).transaction();
     }
 

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.consensus;
 
-import org.jspecify.annotations.Nullable;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.transport.Address;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// Delays the leader's messages that only announce a new commit index. Confined to the event loop.
 ///
@@ -20,7 +20,7 @@ final class NotificationDelayer {
     private static final class Follower {
         private long sentCommitIndex;
         private @Nullable Cancellable timer;
-private Runnable newestSend = () -> {};
+        private Runnable newestSend = () -> {};
     }
 
     private final Scheduler scheduler;
@@ -45,15 +45,20 @@ private Runnable newestSend = () -> {};
         }
         Follower follower = followers.computeIfAbsent(target, _ -> new Follower());
         follower.newestSend = () -> {
-if (follower.timer != null) { follower.timer.cancel(); follower.timer = null; }
+            if (follower.timer != null) {
+                follower.timer.cancel();
+                follower.timer = null;
+            }
             follower.sentCommitIndex = request.commitIndex();
             sender.accept(target, envelope);
         };
         // The leader numbers each request whose answer it needs: those with entries, and those for a read.
-        if (request.sequence().flowControlNumber() != 0 || request.commitIndex() <= follower.sentCommitIndex || follower.sentCommitIndex < readIndex) {
-follower.newestSend.run();
-} else if (follower.timer == null) {
-follower.timer = scheduler.schedule(MAX_DELAY, () -> follower.newestSend.run());
-}
+        if (request.sequence().flowControlNumber() != 0
+                || request.commitIndex() <= follower.sentCommitIndex
+                || follower.sentCommitIndex < readIndex) {
+            follower.newestSend.run();
+        } else if (follower.timer == null) {
+            follower.timer = scheduler.schedule(MAX_DELAY, () -> follower.newestSend.run());
+        }
     }
 }

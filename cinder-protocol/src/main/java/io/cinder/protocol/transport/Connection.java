@@ -25,7 +25,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
     /// About a quarter of a millisecond of copying, after which other connections and tasks run.
-    private static final int MAX_CHUNKS_PER_FLUSH = 4;
+    private static final int MAX_CHUNKS_PER_FLUSH = 2;
 
     interface Observer {
         void onAccepted(Route route, Connection connection);

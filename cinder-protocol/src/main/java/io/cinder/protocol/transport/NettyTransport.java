@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -41,6 +42,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     /// Limits connection attempts to a dead peer to 20 a second. Frames in between are dropped and reported.
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+    /// About half a millisecond of copying, after which other connections and tasks run.
+    private static final int MAX_READS_PER_POLL = 4;
 
     private final NettyScheduler scheduler;
     private final TransportConfig config;
@@ -146,6 +150,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
             protected void initChannel(Channel channel) {
                 channels.add(channel);
                 channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                // Each read is copied into frames at once, so all connections reuse the same buffer.
+                channel.config()
+                        .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(SendQueue.CHUNK_BYTES)
+                                .maxMessagesPerRead(MAX_READS_PER_POLL));
                 if (channel instanceof EpollSocketChannel socket) {
                     socket.config()
                             .setTcpKeepIdle(KEEPALIVE_INTERVAL_SECONDS)

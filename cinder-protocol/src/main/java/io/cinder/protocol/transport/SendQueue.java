@@ -20,8 +20,8 @@ final class SendQueue {
     /// Bounds the overhead of small frames to about 16 MB: over 10 s of control messages at 10,000 a second.
     private static final int MAX_BUFFER_COUNT = 1 << 18;
 
-    /// Fits the processor's L2 cache, from which the kernel then copies it.
-    private static final int CHUNK_BYTES = 128 << 10;
+    /// Holds one node's share of a 1 MB push, and fits the processor's L2 cache, from which the kernel then copies it.
+    static final int CHUNK_BYTES = 256 << 10;
 
     private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
     private long queuedBytes;
