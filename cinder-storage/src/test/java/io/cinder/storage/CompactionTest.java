@@ -75,9 +75,9 @@ class CompactionTest {
     void mergesWhatAPeerClaimsButNeverDelivers(int stalledNodeIndex) {
         var cluster = new StorageCluster(14, StorageConfig.DEFAULT, 1);
         cluster.getNode(stalledNodeIndex).stallWorkers(EnumSet.of(WorkClass.BACKGROUND));
-        cluster.runLoads(72, 20, ALL_NODES);
+        cluster.runLoads(72, 2_000, ALL_NODES);
         cluster.simulation.runFor(Duration.ofMillis(60));
-        cluster.runLoads(20, 20, ALL_NODES);
+        cluster.runLoads(20, 2_000, ALL_NODES);
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.getStatistics((stalledNodeIndex + 1) % 3).maxSegmentCount())

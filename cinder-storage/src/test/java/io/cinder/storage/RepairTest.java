@@ -44,12 +44,13 @@ class RepairTest {
     @Test
     void failsReadAcrossGapAndReportsContiguousVersion() {
         cluster.runLoads(3, 50, ALL_NODES);
-        simulation
-                .getNetwork()
-                .blockLink(cluster.getNode(2).getAddress(), cluster.getNode(0).getAddress());
-        simulation
-                .getNetwork()
-                .blockLink(cluster.getNode(2).getAddress(), cluster.getNode(1).getAddress());
+        Address isolated = cluster.getNode(2).getAddress();
+        for (int peerIndex = 0; peerIndex < 2; peerIndex++) {
+            Address peer = cluster.getNode(peerIndex).getAddress();
+            simulation.getNetwork().blockLink(isolated, peer);
+            // An announced merge would otherwise fill the gap.
+            simulation.getNetwork().blockLink(peer, isolated);
+        }
         cluster.runLoads(1, 50, 0, 1);
         cluster.runLoads(200, 50, ALL_NODES);
         simulation.runFor(Duration.ofSeconds(3));

@@ -22,7 +22,8 @@ final class StringConverter implements FastConverter {
         byte[] buffer = block.buffer();
         int[] codes = vector.getCodes();
         int deferredCount = 0;
-        int missCount = interner.findCachedFields(block, codes);
+        interner.findCachedFields(block, codes);
+        int missCount = listMisses(block, codes);
         for (int index = 0; index < missCount; index++) {
             int row = block.deferredRows()[index];
             int start = block.getStart(row);
@@ -37,6 +38,22 @@ final class StringConverter implements FastConverter {
             }
         }
         return deferredCount;
+    }
+
+    /// A separate loop, because a store whose address depends on a lookup would delay the loads of the next lookup.
+    private static int listMisses(FieldBlock block, int[] codes) {
+        int[] rows = block.deferredRows();
+        int missCount = 0;
+        for (int row = 0; row < block.rowCount(); row += Long.SIZE) {
+            long misses = 0;
+            for (int bit = Math.min(Long.SIZE, block.rowCount() - row) - 1; bit >= 0; bit--) {
+                misses = 2 * misses + (codes[block.firstRow() + row + bit] >>> 31);
+            }
+            for (; misses != 0; misses &= misses - 1) {
+                rows[missCount++] = row + Long.numberOfTrailingZeros(misses);
+            }
+        }
+        return missCount;
     }
 
     /// Stores one value from a padded buffer.

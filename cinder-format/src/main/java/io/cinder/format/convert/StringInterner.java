@@ -61,15 +61,12 @@ public final class StringInterner {
         }
     }
 
-    /// Writes the codes of a block's short fields that are cached, and returns the number of other rows, which it
-    /// defers.
+    /// Writes the code of each short field of a block that is cached, and -1 for the others.
     ///
     /// Hits, misses and NULLs alternate unpredictably, so the loop has no branch. It finds no `\N`, which is never
     /// cached.
-    int findCachedFields(FieldBlock block, int[] codes) {
+    void findCachedFields(FieldBlock block, int[] codes) {
         byte[] buffer = block.buffer();
-        int[] deferredRows = block.deferredRows();
-        int deferredCount = 0;
         for (int row = 0; row < block.rowCount(); row++) {
             // A missing field has a negative start, and every field with a negative end has a negative length.
             int start = Math.max(block.getStart(row), 0);
@@ -78,11 +75,8 @@ public final class StringInterner {
             long tail = readTail(buffer, start, length);
             int entry = slots[computeSlot(head, tail)];
             long difference = (keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail) | (length & ~MAX_SHORT_BYTES);
-            codes[block.firstRow() + row] = entry - 1;
-            deferredRows[deferredCount] = row;
-            deferredCount += (int) ((difference | -difference) >>> 63);
+            codes[block.firstRow() + row] = (entry - 1) | (int) ((difference | -difference) >> 63);
         }
-        return deferredCount;
     }
 
     /// Returns the code of a string in a padded buffer, or [#INVALID_UTF8].

@@ -13,6 +13,7 @@ import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// Runs the merges that [CompactionPolicy] selects, several at once on a hot replica. It belongs to the event loop.
 ///
@@ -45,6 +47,9 @@ public final class Compactor {
     private static final long LARGE_MERGE_BYTES = 16 << 20;
     /// With less, fewer merges run at once, because narrow ones would rewrite long strings many times.
     private static final long MIN_MERGE_MEMORY_BYTES = 20 << 20;
+
+    /// Up to this size, the messages and worker tasks of a fetch would cost more than the bytes.
+    private static final long MAX_ANNOUNCED_BYTES = 512 << 10;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -204,7 +209,7 @@ public final class Compactor {
                 result -> {
                     compactedRowCount += result.rowCount();
                     storage.replicas().installRowset(replica, result.rowset());
-                    listener.onMergeInstalled(replica, result.rowset());
+                    listener.onMergeInstalled(replica, result.rowset(), result.segmentBytes());
                     finishMerge(merge);
                 },
                 failure -> {
@@ -231,7 +236,11 @@ public final class Compactor {
             rowCount += mergers.mergeSegments(schema, inputs, merge.writer());
             outputs.add(merge.writer().finishSegment());
         }
-        return new MergeResult(new Rowset(merge.getVersions(), null, outputs), rowCount);
+        boolean isSmall = outputs.size() == 1 && outputs.getFirst().sizeBytes() <= MAX_ANNOUNCED_BYTES;
+        return new MergeResult(
+                new Rowset(merge.getVersions(), null, outputs),
+                rowCount,
+                isSmall ? outputs.getFirst().readAllBytes() : null);
     }
 
     private void finishMerge(Merge merge) {
@@ -268,5 +277,6 @@ public final class Compactor {
         }
     }
 
-    private record MergeResult(Rowset rowset, long rowCount) {}
+    private record MergeResult(
+            Rowset rowset, long rowCount, @Nullable ByteBuffer segmentBytes) {}
 }

@@ -14,9 +14,12 @@ import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.VersionSet;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,9 @@ public final class MergeExchange implements MergeListener {
 
     /// The tablets of a table become due at about the same time. Beyond this count, replicas merge by themselves.
     private static final int MAX_QUEUED_COUNT = 256;
+
+    /// Tiny loads reach the segment limit within a round trip, and repeating their merge costs as little as copying it.
+    private static final long MIN_CLAIMED_BYTES = 64 << 10;
 
     private final LocalStorage storage;
     private final PeerClient peers;
@@ -47,26 +53,32 @@ public final class MergeExchange implements MergeListener {
 
     @Override
     public void onMergeStarted(Replica replica, VersionSet versions, long inputBytes) {
+        if (inputBytes < MIN_CLAIMED_BYTES) {
+            return;
+        }
         sendToPeers(
                 replica,
                 new ClaimMerge(context.incarnation().nodeId(), replica.getTabletId(), versions.toArray(), inputBytes));
     }
 
     @Override
-    public void onMergeInstalled(Replica replica, Rowset merged) {
+    public void onMergeInstalled(Replica replica, Rowset merged, @Nullable ByteBuffer segmentBytes) {
         sendToPeers(
                 replica,
                 new AnnounceMerge(
-                        context.incarnation().nodeId(),
+                        context.incarnation(),
+                        context.clusterEpoch(),
                         replica.getTabletId(),
                         merged.getVersions().toArray(),
                         merged.getSegmentCount(),
-                        merged.getSizeBytes()));
+                        merged.getSizeBytes(),
+                        segmentBytes));
     }
 
     /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
     public void fetchMerge(AnnounceMerge announcement) {
-        announcements.add(announcement);
+        // A queued announcement holds no segment, which bounds the memory of the queue.
+        announcements.add(runningCount < maxConcurrentCount ? announcement : announcement.withoutSegmentBytes());
         dispatchFetches();
     }
 
@@ -91,20 +103,34 @@ public final class MergeExchange implements MergeListener {
 
     private void startFetch(AnnounceMerge announcement) {
         Replica replica = storage.replicas().findReplica(announcement.tabletId());
-        if (replica == null || !storage.diskMonitor().hasSpaceForRepair() || !isWorthFetching(replica, announcement)) {
+        if (replica == null
+                || announcement.epoch() != context.clusterEpoch()
+                || !storage.diskMonitor().hasSpaceForRepair()
+                || !isWorthFetching(replica, announcement)) {
 
             return;
         }
         runningCount++;
-        var request = new FetchVersions(
-                context.clusterEpoch(), replica.getTabletId(), announcement.versionRanges(), /* urgent= */ false);
-        CompletableFuture<Long> imported = peers.callPeer(announcement.sourceNodeId(), request, FETCH_TIMEOUT)
+        CompletableFuture<Long> imported = requestRowsets(announcement)
                 .thenCompose(response ->
                         new RowsetImporter(storage, peers, replica, response, WorkClass.BACKGROUND).importRowsets());
         Futures.addCallback(imported, storage.getScheduler(), _ -> finishFetch(), failure -> {
             finishFetch();
             LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());
         });
+    }
+
+    private CompletableFuture<FetchVersions.Response> requestRowsets(AnnounceMerge announcement) {
+        if (announcement.segmentBytes() == null) {
+            var request = new FetchVersions(
+                    announcement.epoch(), announcement.tabletId(), announcement.versionRanges(), /* urgent= */ false);
+            return peers.callPeer(announcement.source().nodeId(), request, FETCH_TIMEOUT);
+        }
+        var rowset = new FetchVersions.RemoteRowset(
+                announcement.versionRanges(),
+                null,
+                List.of(new FetchVersions.InlineSegment(announcement.segmentBytes())));
+        return CompletableFuture.completedFuture(new FetchVersions.Response(announcement.source(), List.of(rowset)));
     }
 
     private static boolean isWorthFetching(Replica replica, AnnounceMerge announcement) {

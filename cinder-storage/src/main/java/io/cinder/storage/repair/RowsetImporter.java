@@ -15,8 +15,11 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentSource;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 /// Stores, verifies and installs the rowsets of one response to [FetchVersions]. It belongs to the event loop, and
 /// runs one worker task at a time.
 final class RowsetImporter {
+
+    private record ImportedRowset(Rowset rowset, List<SegmentVersion> versions) {}
 
     private final LocalStorage storage;
 
@@ -65,32 +70,32 @@ final class RowsetImporter {
 
     private CompletableFuture<Rowset> importRowset(RemoteRowset remote) {
         List<StoredSegment> segments = new ArrayList<>();
-        CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
+        CompletableFuture<?> copied = CompletableFuture.allOf();
         for (RemoteSegment segment : remote.segments()) {
-            stored = stored.thenCompose(_ -> storeSegment(segment)).thenAccept(segments::add);
+            if (segment instanceof SegmentLocation location) {
+                var request = new ReadSegmentRange(response.source(), replica.getTabletId(), null, location, 0);
+                copied = copied.thenCompose(_ -> copier.copySegment(request)).thenAccept(segments::add);
+            }
         }
-        return stored.thenCompose(_ -> {
-            var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
-            return storage.environment()
-                    .workers()
-                    .submit(workClass, () -> {
-                        rowset.verifyChecksums();
-                        return rowset.readVersions();
-                    })
-                    .thenApply(versions -> {
-                        versions.forEach(this::checkAgainstCommit);
-                        storage.replicas().installRowset(replica, rowset);
-                        return rowset;
-                    });
-        });
+        return copied.thenCompose(
+                        _ -> storage.environment().workers().submit(workClass, () -> completeRowset(remote, segments)))
+                .thenApply(imported -> {
+                    imported.versions().forEach(this::checkAgainstCommit);
+                    storage.replicas().installRowset(replica, imported.rowset());
+                    return imported.rowset();
+                });
     }
 
-    private CompletableFuture<StoredSegment> storeSegment(RemoteSegment segment) {
-        return switch (segment) {
-            case InlineSegment(ByteBuffer bytes) -> copier.storeLastRange(bytes);
-            case SegmentLocation location ->
-                copier.copySegment(new ReadSegmentRange(response.source(), replica.getTabletId(), null, location, 0));
-        };
+    /// Runs in a worker. It adds the inline segments of `remote` to the copied `segments`.
+    private ImportedRowset completeRowset(RemoteRowset remote, List<StoredSegment> segments) throws IOException {
+        for (RemoteSegment segment : remote.segments()) {
+            if (segment instanceof InlineSegment(ByteBuffer bytes)) {
+                Segment.open(SegmentSource.of(bytes)).verifyChecksums();
+                segments.add(writer.finishSegment(bytes.duplicate()));
+            }
+        }
+        var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
+        return new ImportedRowset(rowset, rowset.readVersions());
     }
 
     private void checkAgainstCommit(SegmentVersion received) {

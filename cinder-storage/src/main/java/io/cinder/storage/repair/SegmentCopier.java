@@ -6,6 +6,7 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.segment.Segment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -43,7 +44,7 @@ public final class SegmentCopier {
         stallListener = () -> {};
     }
 
-    /// Copies the range of `request` and all later ones. The caller verifies the checksums.
+    /// Copies the range of `request` and all later ones, and verifies the checksums of the copy.
     public CompletableFuture<StoredSegment> copySegment(ReadSegmentRange request) {
         if (cancelled) {
             return CompletableFuture.failedFuture(new CancellationException("Another peer was faster"));
@@ -69,7 +70,11 @@ public final class SegmentCopier {
                 });
     }
 
-    CompletableFuture<StoredSegment> storeLastRange(ByteBuffer bytes) {
-        return environment.workers().submit(workClass, () -> writer.finishSegment(bytes.duplicate()));
+    private CompletableFuture<StoredSegment> storeLastRange(ByteBuffer bytes) {
+        return environment.workers().submit(workClass, () -> {
+            StoredSegment stored = writer.finishSegment(bytes.duplicate());
+            Segment.open(stored).verifyChecksums();
+            return stored;
+        });
     }
 }

@@ -56,8 +56,10 @@ record Block(
             Arrays.fill(target.getNullsForWrite(), targetOffset, targetOffset + rowCount, true);
         } else if (getNullCount() > 0) {
             boolean[] nulls = target.getNullsForWrite();
-            for (int row = 0; row < rowCount; row++) {
-                nulls[targetOffset + row] = getNullBit(bytes, row) != 0;
+            for (int first = 0; first < rowCount; first += Long.SIZE) {
+                for (long bits = readNullBits(bytes, first) & maskRows(first); bits != 0; bits &= bits - 1) {
+                    nulls[targetOffset + first + Long.numberOfTrailingZeros(bits)] = true;
+                }
             }
         }
     }
@@ -66,18 +68,24 @@ record Block(
     void decodeWords(byte[] bytes, PackedIntegers words, long[] target, int targetOffset) {
         int nullCount = getNullCount();
         words.decodeValues(bytes, target, targetOffset + nullCount);
-        if (nullCount == 0) {
+        if (nullCount == 0 || nullCount == rowCount) {
             return;
         }
         // The values are at the end of the range, so none is overwritten before it is moved.
-        int end = targetOffset + rowCount;
-        for (int row = 0, next = targetOffset + nullCount; next < end; row++) {
-            target[targetOffset + row] = target[next];
-            next += 1 - getNullBit(bytes, row);
+        int next = targetOffset + nullCount;
+        for (int first = 0; first < rowCount; first += Long.SIZE) {
+            for (long bits = ~readNullBits(bytes, first) & maskRows(first); bits != 0; bits &= bits - 1) {
+                target[targetOffset + first + Long.numberOfTrailingZeros(bits)] = target[next++];
+            }
         }
     }
 
-    private int getNullBit(byte[] bytes, int row) {
-        return (bytes[bitmapPosition + (row >>> 3)] >>> (row & 7)) & 1;
+    private long readNullBits(byte[] bytes, int firstRow) {
+        return Words.getLong(bytes, bitmapPosition + firstRow / Byte.SIZE);
+    }
+
+    /// Marks those of the 64 rows from `firstRow` on that the block has.
+    private long maskRows(int firstRow) {
+        return -1L >>> Math.max(0, firstRow + Long.SIZE - rowCount);
     }
 }

@@ -65,14 +65,15 @@ final class ChunkWriter {
         int count = 0;
         for (int first = from; first < to; first += Long.SIZE) {
             long word = 0;
-            for (int bit = 0; bit < Math.min(Long.SIZE, to - first); bit++) {
-                int row = rows[first + bit];
-                int flag = nulls[row] ? 1 : 0;
-                presentRows[count] = row;
-                count += 1 - flag;
-                word |= (long) flag << bit;
+            for (int index = Math.min(to, first + Long.SIZE) - 1; index >= first; index--) {
+                word = 2 * word + (nulls[rows[index]] ? 1 : 0);
             }
             nullBits[(first - from) / Long.SIZE] = word;
+            for (long present = ~word & (-1L >>> Math.max(0, first + Long.SIZE - to));
+                    present != 0;
+                    present &= present - 1) {
+                presentRows[count++] = rows[first + Long.numberOfTrailingZeros(present)];
+            }
         }
         return count;
     }

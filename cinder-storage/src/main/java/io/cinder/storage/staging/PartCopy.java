@@ -4,7 +4,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
-import io.cinder.core.runtime.Workers;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.replica.LocatePendingSegments;
 import io.cinder.protocol.replica.PartId;
@@ -13,7 +12,6 @@ import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.SegmentCopier;
-import io.cinder.storage.segment.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 final class PartCopy {
     private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(3);
 
-    private final Workers workers;
     private final PeerClient peers;
     private final SegmentCopier copier;
     private final PartId part;
@@ -37,7 +34,7 @@ final class PartCopy {
             SegmentFileWriter writer,
             PartId part,
             FileTask.MergedPart merged) {
-        this.workers = environment.workers();
+
         this.peers = peers;
         this.copier = new SegmentCopier(environment, peers, writer, WorkClass.BULK);
         this.part = part;
@@ -76,10 +73,6 @@ final class PartCopy {
     private CompletableFuture<TabletMerge.Output> copySegment(LocatePendingSegments.LocatedSegment segment) {
         var request =
                 new ReadSegmentRange(merged.holder(), part.tabletId(), part.transactionId(), segment.location(), 0);
-        return copier.copySegment(request)
-                .thenCompose(stored -> workers.submit(WorkClass.BULK, () -> {
-                    Segment.open(stored).verifyChecksums();
-                    return new TabletMerge.Output(stored, segment.rowCount());
-                }));
+        return copier.copySegment(request).thenApply(stored -> new TabletMerge.Output(stored, segment.rowCount()));
     }
 }
