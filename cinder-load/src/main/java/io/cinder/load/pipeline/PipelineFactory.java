@@ -6,13 +6,17 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.format.InputOptions;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /// Creates pipelines that share one node's budgets and scratch memory. It belongs to the event loop.
 public final class PipelineFactory {
+    private static final long RECENT_PUSH_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final PipelineContext context;
+    private long lastPushNanos;
 
     public PipelineFactory(Environment environment, PipelineConfig config, PrometheusRegistry registry) {
         var memoryBudget = new MemoryBudget(config.memoryBudgetBytes());
@@ -27,6 +31,7 @@ public final class PipelineFactory {
                 streamBudget,
                 new EncoderCache(),
                 new WorkspacePool(environment, config.chunkBytes()));
+        lastPushNanos = environment.scheduler().getNanoTime() - RECENT_PUSH_NANOS;
         GaugeWithCallback.builder()
                 .name("cinder_load_memory_bytes")
                 .help("The used part of the memory budget of loads")
@@ -35,7 +40,12 @@ public final class PipelineFactory {
     }
 
     public LoadPipeline createPipeline(InputQueue input, InputOptions options) {
+        lastPushNanos = context.scheduler().getNanoTime();
         return new LoadPipeline(context, input, options);
+    }
+
+    public boolean hasRecentPush() {
+        return context.scheduler().getNanoTime() - lastPushNanos < RECENT_PUSH_NANOS;
     }
 
     /// Takes `sizeBytes` of the memory budget for a source that has no pipeline, until the result is cancelled.

@@ -5,6 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.transaction.BeginOutcome;
 import io.cinder.load.transaction.CommitOutcome;
 import io.cinder.load.transaction.LoadTransaction;
@@ -17,6 +18,7 @@ import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.LoadSource;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -42,6 +44,9 @@ final class ConsumerTask {
     /// Covers the client's fetch buffer, the copy that is parsed, and the segments.
     private static final long RESERVED_BYTES_PER_BATCH_BYTE = 3;
 
+    /// A batch that took longer waited for the brokers, and used no processor.
+    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
     /// @param mapping only a worker may call it
     private record Binding(TaskContext.Target target, Supplier<RowMapping> mapping) {}
 
@@ -54,6 +59,7 @@ final class ConsumerTask {
     /// The memory of the batches that are not committed yet, oldest first.
     private final Deque<Cancellable> reservations = new ArrayDeque<>();
 
+    private CompletableFuture<?> pause = CompletableFuture.allOf();
     private TopicOffsets committedOffsets;
     private String lastError;
     private boolean stopped;
@@ -111,14 +117,38 @@ final class ConsumerTask {
         reservations.add(context.loader()
                 .pipelines()
                 .reserveMemory(RESERVED_BYTES_PER_BATCH_BYTE * maxBytes, () -> granted.complete(Empty.INSTANCE)));
-        return granted.thenCompose(_ -> log.fetchBatch(start, maxBytes))
-                .thenCompose(batch -> batch.hasProgress()
-                        ? context.encodeEvents(
-                                        batch,
-                                        binding.mapping(),
-                                        job.spec().errorTolerance().allowsSkipping())
-                                .thenApply(Optional::of)
-                        : CompletableFuture.completedFuture(Optional.empty()));
+        return granted.thenCompose(_ -> pause).thenCompose(_ -> {
+            long startNanos = context.getScheduler().getNanoTime();
+            return log.fetchBatch(start, maxBytes)
+                    .thenCompose(batch -> encodeBatch(binding, batch).thenApply(result -> {
+                        if (batch.getMemoryBytes() >= maxBytes) {
+                            yieldToPushes(startNanos);
+                        }
+                        return result;
+                    }));
+        });
+    }
+
+    private CompletableFuture<Optional<EventEncoder.Result>> encodeBatch(Binding binding, EventBatch batch) {
+        return batch.hasProgress()
+                ? context.encodeEvents(
+                                batch,
+                                binding.mapping(),
+                                job.spec().errorTolerance().allowsSkipping())
+                        .thenApply(Optional::of)
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /// While clients wait for pushes, a backlog keeps the task busy for only half of the time.
+    private void yieldToPushes(long batchStartNanos) {
+        if (context.loader().pipelines().hasRecentPush()) {
+            var resumed = new CompletableFuture<Empty>();
+            Scheduler scheduler = context.getScheduler();
+            scheduler.schedule(
+                    Duration.ofNanos(Math.min(scheduler.getNanoTime() - batchStartNanos, MAX_PAUSE_NANOS)),
+                    () -> resumed.complete(Empty.INSTANCE));
+            pause = resumed;
+        }
     }
 
     private void commitWhenEncoded(Binding binding, CompletableFuture<Optional<EventEncoder.Result>> reading) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
@@ -12,9 +13,7 @@ import io.cinder.format.ParseResult;
 import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -25,6 +24,8 @@ public final class EventBatch {
     /// The heap size of an [Event] and its index entries. It makes empty records fill a batch too.
     private static final int EVENT_OVERHEAD_BYTES = 48;
 
+    private static final int WORDS_PER_EVENT = 3;
+
     /// The origin of a record.
     ///
     /// @param timestampMillis negative if the record has none
@@ -32,7 +33,11 @@ public final class EventBatch {
 
     private final TopicOffsets start;
     private final Map<Integer, TopicOffsets.Position> endPositions = new TreeMap<>();
-    private final List<Event> events = new ArrayList<>();
+
+    /// The fields of each [Event]. As objects, they would make every young collection copy a whole batch of them.
+    private long[] eventWords = new long[0];
+
+    private int eventCount;
     private byte[] values = new byte[2 * InputChunk.PADDING_BYTES];
     private int[] valueOffsets = {InputChunk.PADDING_BYTES};
 
@@ -42,21 +47,25 @@ public final class EventBatch {
 
     /// Appends a record, and consumes `value`.
     public void addEvent(Event event, ByteBuffer value) {
-        int valueStart = valueOffsets[events.size()];
+        int valueStart = valueOffsets[eventCount];
         int length = value.remaining();
         values = Bytes.ensureCapacity(values, valueStart + length + InputChunk.PADDING_BYTES, valueStart);
         value.get(values, valueStart, length);
-        events.add(event);
-        valueOffsets = Ints.ensureCapacity(valueOffsets, events.size() + 1, events.size());
-        valueOffsets[events.size()] = valueStart + length;
+        int firstWord = WORDS_PER_EVENT * eventCount++;
+        eventWords = Longs.ensureCapacity(eventWords, firstWord + WORDS_PER_EVENT, firstWord);
+        eventWords[firstWord] = ((long) event.leaderEpoch() << Integer.SIZE) | event.partition();
+        eventWords[firstWord + 1] = event.offset();
+        eventWords[firstWord + 2] = event.timestampMillis();
+        valueOffsets = Ints.ensureCapacity(valueOffsets, eventCount + 1, eventCount);
+        valueOffsets[eventCount] = valueStart + length;
     }
 
     /// States that the batch has every record of `partition` before `nextOffset`. Compaction and transaction
     /// markers leave offsets without records, so this can be beyond the last record.
     public void advancePartition(int partition, long nextOffset, int leaderEpoch) {
-        boolean hasLastEvent = !events.isEmpty() && events.getLast().partition() == partition;
+        boolean hasLastEvent = eventCount > 0 && getEvent(eventCount - 1).partition() == partition;
         RecordChecksum lastRecord = hasLastEvent
-                ? computeChecksum(events.size() - 1)
+                ? computeChecksum(eventCount - 1)
                 : requireNonNull(endPositions.getOrDefault(
                                 partition, start.positions().get(partition)))
                         .lastRecord();
@@ -64,7 +73,7 @@ public final class EventBatch {
     }
 
     public int getMemoryBytes() {
-        return getValueBytes() + EVENT_OVERHEAD_BYTES * events.size();
+        return getValueBytes() + EVENT_OVERHEAD_BYTES * eventCount;
     }
 
     public boolean hasProgress() {
@@ -79,16 +88,25 @@ public final class EventBatch {
         return start;
     }
 
-    List<Event> getEvents() {
-        return events;
+    int getEventCount() {
+        return eventCount;
+    }
+
+    Event getEvent(int index) {
+        int firstWord = WORDS_PER_EVENT * index;
+        return new Event(
+                (int) eventWords[firstWord],
+                eventWords[firstWord + 1],
+                (int) (eventWords[firstWord] >> Integer.SIZE),
+                eventWords[firstWord + 2]);
     }
 
     int getValueBytes() {
-        return valueOffsets[events.size()] - valueOffsets[0];
+        return valueOffsets[eventCount] - valueOffsets[0];
     }
 
     long countEmptyValues() {
-        return IntStream.range(0, events.size())
+        return IntStream.range(0, eventCount)
                 .filter(index -> valueOffsets[index] == valueOffsets[index + 1])
                 .count();
     }
@@ -101,10 +119,10 @@ public final class EventBatch {
 
     /// Keeps only the first `eventCount` records.
     void truncateEvents(int eventCount) {
-        events.subList(eventCount, events.size()).clear();
+        this.eventCount = eventCount;
         endPositions.clear();
         for (int index = 0; index < eventCount; index++) {
-            Event event = events.get(index);
+            Event event = getEvent(index);
             endPositions.put(
                     event.partition(),
                     new TopicOffsets.Position(event.offset() + 1, event.leaderEpoch(), computeChecksum(index)));
@@ -112,7 +130,7 @@ public final class EventBatch {
     }
 
     private RecordChecksum computeChecksum(int eventIndex) {
-        Event event = events.get(eventIndex);
+        Event event = getEvent(eventIndex);
         int valueStart = valueOffsets[eventIndex];
         return RecordChecksum.of(
                 event.offset(),

@@ -91,7 +91,7 @@ public final class EventEncoder {
     /// Adds the valid rows to `segments`, and returns what the parser rejected.
     private ParseResult encodeSlices(
             EventBatch batch, RowMapping mapping, RowTransformer transformer, List<EncodedSegment> segments) {
-        int eventCount = batch.getEvents().size();
+        int eventCount = batch.getEventCount();
         int sliceEventCount =
                 workspace.getMaxRowCount(mapping.getSchema().columns().size());
         List<RejectedRow> rejectedRows = new ArrayList<>();
@@ -138,6 +138,6 @@ public final class EventEncoder {
     }
 
     private static EventBatch.Event getEvent(EventBatch batch, long line) {
-        return batch.getEvents().get(Math.toIntExact(line - 1));
+        return batch.getEvent(Math.toIntExact(line - 1));
     }
 }
