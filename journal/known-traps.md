@@ -28,7 +28,7 @@ Eight had none; their new tests, marked with *, passed when first run.
 | Two tables are read at different times | `ClientTest.readsTwoTablesAtOneLogIndexWhileLoadsCommit` * |
 | A client misses its own load | `ClientTest.seesCommitWhenEarlierReadIsStillInFlight`, `refusesSnapshotOnFollower` * |
 | A restarted replica is queried too early | `RepairTest.answersFirstReadAfterMissing200LoadsWhileOnePeerIsPaused` |
-| Label history keeps per-tablet state | `LabelTest.keepsOnlyLabelOfFinishedLoadWhateverItsTabletCount` *, with 2,000 loads, or `-Dcinder.loadCount` |
+| Label history keeps per-tablet state | `LabelTest.keepsOnlyLabelOfFinishedLoadWhateverItsTabletCount` *, with 2,000 loads. It passed once with `-Dcinder.loadCount=200000` and a 1 GB heap for three coordinators |
 | Write buffers grow with the tablet count | `LoadPipelineTest.stopsReadingWhileSinkIsBlockedAndLoadsInputLargerThanBudget` *, with 500 tablets and 4 MB |
 | Values overflow or lose precision; only the first JSON value loads | `PushEndpointTest.rejectsValueThatDoesNotFit`, `loadsEveryJsonObjectWithExactNumbers` |
 | A disk is full | `RepairTest.reportsFullDiskAndCatchesUpWhenSpaceReturns` |

@@ -46,7 +46,8 @@ public record Verifier(
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));
             if (kafkaBrokers != null) {
-                workloads.add(new KafkaWorkload(context, kafkaBrokers));
+                // Its statement must connect within 10 s, so it runs before the other clients load the cold JVMs.
+                workloads.addFirst(new KafkaWorkload(context, kafkaBrokers));
             }
             runUnderFaults(context, workloads, faultKinds, duration);
             readers.readFinalState();

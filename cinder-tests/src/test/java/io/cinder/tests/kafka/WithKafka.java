@@ -3,6 +3,7 @@ package io.cinder.tests.kafka;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.cli.Main;
 import io.cinder.cli.support.Waits;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,10 @@ public final class WithKafka {
 
     private static void restartUntilFinished(KafkaBroker broker, CountDownLatch finished) {
         while (!Uninterruptibles.awaitUninterruptibly(finished, BROKER_UPTIME)) {
+            // The first copy of offsets to a consumer group shows that the routine load has been created.
+            if (!Files.exists(broker.getFirstSegmentFile("__consumer_offsets", 0))) {
+                continue;
+            }
             int outageSeconds = RandomGenerator.getDefault().nextInt(MAX_OUTAGE_SECONDS);
             System.out.printf("Stopping the broker for %d s%n", outageSeconds);
             broker.stop();
