@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryEngineTest {
@@ -190,6 +191,25 @@ class QueryEngineTest {
         assertThatThrownBy(() -> cluster.queryRows(
                         "SELECT MAX(LENGTH(LPAD(a.value, 1000000, 'x'))) FROM t a, t b WHERE b.value = 0"))
                 .hasMessageContaining("maxQueryMemoryBytes");
+    }
+
+    @Test
+    void refusesSubqueriesThatExpandExponentially() {
+        String sql = "SELECT value + value AS value FROM (".repeat(40) + "SELECT value FROM t" + ") s".repeat(40);
+        assertThatThrownBy(() -> cluster.queryRows(sql)).hasMessageContaining("maxNodeCount");
+    }
+
+    @Test
+    void waitsWhileOtherQueriesHoldAllPermits() {
+        List<QueryResult> running = Stream.generate(() -> cluster.engine.executeQuery("SELECT 1", List.of(), session))
+                .limit(3)
+                .toList();
+        QuerySession cancelled = SimulatedQueryCluster.createSession(null);
+        cancelled.cancellation().cancel();
+        assertThatThrownBy(() -> cluster.engine.executeQuery("SELECT 1", List.of(), cancelled))
+                .hasMessageContaining("cancelled");
+        running.getFirst().close();
+        assertThat(cluster.queryRows("SELECT 1")).containsExactly("1");
     }
 
     @Test

@@ -7,6 +7,8 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.Catalog;
@@ -44,6 +46,8 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -141,20 +145,23 @@ public final class DistributedQueryEngine implements QueryEngine {
                 session,
                 gather -> selectTablets.apply(gather).size());
 
-        var factory = new OperatorFactory(new ExecutionContext(memory, deadline::checkActive), (source, context) -> {
-            if (source instanceof PlanNode.Gather gather) {
-                var operator = new GatherOperator(
-                        environment.scheduler(),
-                        router,
-                        gather,
-                        selectTablets.apply(gather),
-                        deadline,
-                        context.memory());
-                resources.addCleanupAction(operator::close);
-                return operator;
-            }
-            return systemTables.openTable((PlanNode.SystemScan) source, session);
-        });
+        var factory = new OperatorFactory(
+                new ExecutionContext(memory, deadline::checkActive),
+                (source, context) -> {
+                    if (source instanceof PlanNode.Gather gather) {
+                        var operator = new GatherOperator(
+                                environment.scheduler(),
+                                router,
+                                gather,
+                                selectTablets.apply(gather),
+                                deadline,
+                                context.memory());
+                        resources.addCleanupAction(operator::close);
+                        return operator;
+                    }
+                    return systemTables.openTable((PlanNode.SystemScan) source, session);
+                },
+                tasks -> deadline.awaitResult(runOnWorkers(tasks)));
         return new RunningQuery(
                 describeColumns(query, resolved.plan(), root),
                 resolved.snapshotIndex(),
@@ -203,6 +210,14 @@ public final class DistributedQueryEngine implements QueryEngine {
         }
         getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
         return new CatalogPlan(catalog, plan);
+    }
+
+    private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks) {
+        return Futures.callOnEventLoop(
+                environment.scheduler(),
+                () -> Futures.allOf(tasks.stream()
+                        .map(task -> environment.workers().submit(WorkClass.QUERY, Executors.callable(task, true)))
+                        .toList()));
     }
 
     private ClusterSnapshot takeSnapshot(List<TableId> tableIds, QueryDeadline deadline) {

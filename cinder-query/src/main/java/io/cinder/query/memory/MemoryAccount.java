@@ -49,9 +49,10 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.getMaxQueryBytes();
     }
 
-    /// The calling thread must be the only user of this account and its children.
     public long getUsedBytes() {
-        return usedBytes;
+        synchronized (pool) {
+            return usedBytes;
+        }
     }
 
     /// A negative `deltaBytes` releases memory.

@@ -2,7 +2,6 @@ package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.sql.expression.Vectors;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +56,8 @@ final class AggregateOperator implements Operator {
             state.addBatch(batch);
         } while (stateContext.memory().getUsedBytes() < maxStateBytes);
         ColumnBatch groups = state.getResult();
-        stateContext.memory().addBytes((long) Long.BYTES * groups.getRowCount());
+
         // The groups of a partial aggregation are encoded next, which divides them without a copy.
-        return plan.partial()
-                ? new ArrayDeque<>(List.of(groups))::poll
-                : new SliceOperator(groups, Vectors.createRange(0, groups.getRowCount()));
+        return plan.partial() ? new ArrayDeque<>(List.of(groups))::poll : new SliceOperator(groups);
     }
 }

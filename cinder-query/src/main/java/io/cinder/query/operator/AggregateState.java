@@ -3,6 +3,7 @@ package io.cinder.query.operator;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.DataType;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /// The groups of a hash aggregation, with their accumulated values. One thread at a time.
 final class AggregateState {
 
+    private final MemoryAccount memory;
     private final List<Evaluator> keys;
     private final GroupTable groupTable;
     private final List<RunningCall> calls;
 
     AggregateState(PlanNode.Aggregate plan, ExecutionContext context) {
 
+        memory = context.memory();
         keys = context.compileExpressions(plan.keys());
         groupTable = new GroupTable(Expression.getTypes(plan.keys()), context.memory());
         calls = plan.aggregations().stream()
@@ -43,6 +46,8 @@ final class AggregateState {
         int groupCount = groupTable.getGroupCount();
         List<ColumnVector> columns = new ArrayList<>(groupTable.decodeKeys());
         calls.forEach(call -> columns.add(call.getResult(groupCount)));
+        // The reader of the result indexes or measures each row.
+        memory.addBytes((long) Long.BYTES * groupCount);
         return new ColumnBatch(columns, groupCount);
     }
 

@@ -1,7 +1,6 @@
 package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnVector;
-import io.cinder.core.batch.LongVector;
 import io.cinder.sql.expression.Vectors;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
@@ -17,10 +16,7 @@ final class DistinctSketch implements Sketch {
 
     @Override
     public void addValue(ColumnVector values, int row) {
-        union.update(
-                values instanceof LongVector longs
-                        ? Vectors.getCanonicalValue(longs, row)
-                        : values.getValueDigest(row));
+        union.update(Vectors.getCanonicalDigest(values, row));
     }
 
     @Override

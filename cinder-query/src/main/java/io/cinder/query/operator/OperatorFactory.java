@@ -6,12 +6,17 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Creates the operators of a plan. Each has its own memory account, which closes after its last batch.
 ///
 /// @param sources creates the operator of a step that reads a table
-public record OperatorFactory(ExecutionContext rootContext, BiFunction<PlanNode, ExecutionContext, Operator> sources) {
+/// @param runInParallel runs independent tasks, and returns after all of them
+public record OperatorFactory(
+        ExecutionContext rootContext,
+        BiFunction<PlanNode, ExecutionContext, Operator> sources,
+        Consumer<List<Runnable>> runInParallel) {
     public Operator createOperator(PlanNode node) {
         ExecutionContext context = rootContext.openChild();
         context.memory().addBytes(getOutputBytes(node));
@@ -21,11 +26,14 @@ public record OperatorFactory(ExecutionContext rootContext, BiFunction<PlanNode,
     private Operator createStep(PlanNode node, ExecutionContext context) {
         return switch (node) {
             case PlanNode.TabletScan _, PlanNode.Gather _, PlanNode.SystemScan _ -> sources.apply(node, context);
-            case PlanNode.SingleRow _ -> new SliceOperator(new ColumnBatch(List.of(), 1), new int[1]);
+            case PlanNode.SingleRow _ -> new SliceOperator(new ColumnBatch(List.of(), 1));
             case PlanNode.Filter filter ->
                 mapBatches(filter.input(), context.compileExpressions(filter.conditions()), Evaluator::filterBatch);
             case PlanNode.Project project ->
                 mapBatches(project.input(), context.compileExpressions(project.expressions()), Evaluator::projectBatch);
+            case PlanNode.Aggregate aggregate
+            when MergeAggregateOperator.supportsPlan(aggregate) ->
+                new MergeAggregateOperator(createOperator(aggregate.input()), aggregate, context, runInParallel);
             case PlanNode.Aggregate aggregate ->
                 new AggregateOperator(createOperator(aggregate.input()), aggregate, context);
             case PlanNode.Sort sort -> new SortOperator(createOperator(sort.input()), sort, context);

@@ -11,6 +11,10 @@ final class SliceOperator implements Operator {
     private final int[] rows;
     private int position;
 
+    SliceOperator(ColumnBatch batch) {
+        this(batch, Vectors.createRange(0, batch.getRowCount()));
+    }
+
     SliceOperator(ColumnBatch batch, int[] rows) {
         this.batch = batch;
         this.rows = rows;

@@ -12,6 +12,7 @@ import io.cinder.query.plan.PlanNode.Project;
 import io.cinder.query.plan.PlanNode.TabletScan;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -127,7 +128,7 @@ public final class Pushdown {
                 .flatMapToInt(Expression::streamColumnIndexes)
                 .mapToLong(index -> inputSizes[index] - 1)
                 .sum();
-        if (inlinedSize > MAX_INLINED_NODE_COUNT) {
+        if (inlinedSize - Arrays.stream(inputSizes).sum() > MAX_INLINED_NODE_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The columns of subqueries expand to more than maxNodeCount=%d expression nodes"

@@ -78,6 +78,7 @@ public final class DistributedScan {
     private final List<Attempt> acceptedAttempts = new ArrayList<>();
     private final Queue<Attempt> readableAttempts = new ArrayDeque<>();
     private List<Tablet> tablets = List.of();
+    private int nodeCount;
     private int unreadTabletCount;
     /// The size of the batches that the reader holds until its next read.
     private long readerBytes;
@@ -123,6 +124,10 @@ public final class DistributedScan {
     void start(List<ScanTarget> targets) {
         tablets = targets.stream().map(Tablet::new).toList();
         unreadTabletCount = tablets.size();
+        nodeCount = (int) targets.stream()
+                .flatMap(target -> target.nodeIds().stream())
+                .distinct()
+                .count();
         sendAttempts(tablets, "first");
         scheduleHedge(config.hedgeDelay().multipliedBy(pendingAttempts.size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
     }
@@ -165,18 +170,12 @@ public final class DistributedScan {
                 fragment,
                 versions,
                 getRemainingTime(),
-                getPageBytes(assigned.size()));
-        var attempt = new Attempt(new RemoteScan(router, scheduler, nodeId, request), assigned);
+                Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount));
+        var attempt = new Attempt(new RemoteScan(router, scheduler, nodeId, request, config.windowBytes()), assigned);
         pendingAttempts.add(attempt);
         assigned.forEach(tablet -> tablet.pendingAttempts.add(attempt));
         router.countRequest(reason);
         requestPage(attempt, error -> retryAttempt(attempt, error));
-    }
-
-    /// Each tablet that can be requested at once has an equal share of the window.
-    private int getPageBytes(int tabletCount) {
-        int concurrentCount = isSplit ? MAX_READ_AHEAD_TABLET_COUNT : tablets.size();
-        return (int) Math.ceilDiv((long) config.windowBytes() * tabletCount, concurrentCount);
     }
 
     private void requestPage(Attempt attempt, Consumer<CinderException> onFailure) {

@@ -24,6 +24,7 @@ final class RemoteScan {
     private final Scheduler scheduler;
     private final NodeId nodeId;
     private final ScanRequest.Start start;
+    private final int maxPageBytes;
     private final long startNanos;
     private List<ByteBuffer> batches = new ArrayList<>();
     private long bufferedBytes;
@@ -34,7 +35,8 @@ final class RemoteScan {
     private int nextPageBytes;
     private boolean isClosed;
 
-    RemoteScan(ScanRouter router, Scheduler scheduler, NodeId nodeId, ScanRequest.Start start) {
+    RemoteScan(ScanRouter router, Scheduler scheduler, NodeId nodeId, ScanRequest.Start start, int maxPageBytes) {
+        this.maxPageBytes = maxPageBytes;
         this.router = router;
         this.scheduler = scheduler;
         this.nodeId = nodeId;
@@ -76,7 +78,8 @@ final class RemoteScan {
     void addPage(Page page) {
         batches.addAll(page.batches());
         bufferedBytes += page.getSizeBytes();
-        nextPageBytes = Math.max(start.maxPageBytes(), page.nextBatchBytes());
+        // Pages grow with the buffer, so a large result needs few round trips, and reserves at most twice its size.
+        nextPageBytes = Math.max(Math.clamp(bufferedBytes, start.maxPageBytes(), maxPageBytes), page.nextBatchBytes());
         nextRequest = page.last()
                 ? null
                 : new ScanRequest.Continue(start.scanId(), page.executionId(), page.pageIndex() + 1, nextPageBytes);

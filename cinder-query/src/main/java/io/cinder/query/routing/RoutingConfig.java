@@ -8,7 +8,7 @@ import java.time.Duration;
 ///     elsewhere
 /// @param avoidanceTime how long other replicas are preferred to those of a node that was slow or failed
 /// @param maxFailureCount the failed requests for one tablet after which the scan fails
-/// @param windowBytes the pages that one scan requests at once, from all its nodes together
+/// @param windowBytes the first pages of all nodes of a scan together, and the limit of each later page
 /// @param maxCombinedResultBytes if a scan buffers more, its incomplete results are requested again, tablet by tablet
 /// @param maxBufferedResultBytes above this, a result of one tablet is streamed, so its node cannot be replaced
 public record RoutingConfig(

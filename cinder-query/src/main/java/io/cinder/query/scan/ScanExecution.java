@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 /// One run of a scan on this node. It computes a page only on request, so a slow reader holds no thread. Event loop.
 ///
 /// Each task returns its own copy of every group, so more tasks add merge work on the receiving node. A scan therefore
-/// starts with one task, and doubles them for as long as row groups wait and the node has idle workers.
+/// starts with one task, and doubles them for as long as row groups wait and the node has idle workers. A
+/// scan with many groups doubles later, because merging another copy of them would take longer than the time saved.
 final class ScanExecution {
     /// A dashboard query has finished by then, and a long scan reaches 32 tasks within 15 ms.
     private static final Duration TASK_DOUBLING_INTERVAL = Duration.ofMillis(3);
+
+    /// The receiving node merges about this much aggregation state from each of four nodes in one interval.
+    private static final long MERGED_BYTES_PER_INTERVAL = 2 << 20;
 
     /// A task can hold one row group, so a small heap gets fewer tasks.
     private static final long TASK_MEMORY_BYTES = 32 << 20;
@@ -48,6 +52,7 @@ final class ScanExecution {
     private Cancellable doublingTimer = () -> {};
     private CompletableFuture<Page> currentPage = new CompletableFuture<>();
     private int pageIndex;
+    private long elapsedIntervalCount;
 
     /// Workers read it too.
     private volatile boolean isClosed;
@@ -144,7 +149,8 @@ final class ScanExecution {
         }
         doublingTimer = environment.scheduler().schedule(TASK_DOUBLING_INTERVAL, () -> {
             if (!requireNonNull(rowGroups).isEmpty()) {
-                long targetCount = Math.min(2L * tasks.size(), maxTaskCount);
+                boolean isMergeCheap = memory.getUsedBytes() <= MERGED_BYTES_PER_INTERVAL * ++elapsedIntervalCount;
+                long targetCount = isMergeCheap ? Math.min(2L * tasks.size(), maxTaskCount) : 0;
                 while (tasks.size() < targetCount && workers.hasIdleThread()) {
                     tasks.add(createTask());
                     runTask(tasks.getLast(), maxPageBytes);

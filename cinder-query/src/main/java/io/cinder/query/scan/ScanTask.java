@@ -27,7 +27,8 @@ final class ScanTask {
         var factory = new OperatorFactory(
                 context,
                 (scan, scanContext) ->
-                        new TabletScanOperator((PlanNode.TabletScan) scan, rowGroups.openCursor(), scanContext));
+                        new TabletScanOperator((PlanNode.TabletScan) scan, rowGroups.openCursor(), scanContext),
+                tasks -> tasks.forEach(Runnable::run));
         operator = Suppliers.memoize(() -> factory.createOperator(fragment));
     }
 

@@ -107,6 +107,11 @@ public final class Vectors {
         return value == NEGATIVE_ZERO && TypeRules.isFloatingPoint(vector.getType()) ? 0 : value;
     }
 
+    /// Like [ColumnVector#getValueDigest], but equal for 0.0 and -0.0.
+    public static long getCanonicalDigest(ColumnVector vector, int row) {
+        return vector instanceof LongVector longs ? getCanonicalValue(longs, row) : vector.getValueDigest(row);
+    }
+
     /// Returns for each row whether any of its values is NULL, or null if none can be.
     public static boolean @Nullable [] findRowsWithNull(ColumnBatch batch) {
         boolean[] flags = null;

@@ -19,6 +19,8 @@ import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.IdentifierNamespace;
+import org.apache.calcite.sql.validate.SelectNamespace;
+import org.apache.calcite.sql.validate.SqlMonotonicity;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
@@ -53,6 +55,17 @@ final class QueryValidator extends SqlValidatorImpl {
         if (namespace.getTable() != null) {
             checkTableAccess(namespace);
         }
+    }
+
+    /// Calcite derives monotonicity, which no plan here uses, in time exponential in the depth of subqueries.
+    @Override
+    protected SelectNamespace createSelectNamespace(SqlSelect select, SqlNode enclosingNode) {
+        return new SelectNamespace(this, select, enclosingNode) {
+            @Override
+            public SqlMonotonicity getMonotonicity(String columnName) {
+                return SqlMonotonicity.NOT_MONOTONIC;
+            }
+        };
     }
 
     private void checkTableAccess(SqlValidatorNamespace namespace) {
