@@ -44,6 +44,9 @@ final class JvmOptions {
     /// Loads keep little alive, so a larger young generation only costs page faults.
     private static final int MAX_YOUNG_MEBIBYTES = 256;
 
+    /// Holds the young generation and the caches of a busy node, and takes about a second to touch.
+    private static final int MAX_INITIAL_HEAP_MEBIBYTES = 1024;
+
     private JvmOptions() {}
 
     /// Returns the contents of an argument file for the `java` launcher.
@@ -82,7 +85,10 @@ final class JvmOptions {
     }
 
     private static List<String> chooseCollectorFlags(int heapMebibytes, ClusterOptions options) {
-        List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes / 2 + "m"));
+        List<String> flags = new ArrayList<>(List.of(
+                "-Xmx" + heapMebibytes + "m", "-Xms" + Math.min(heapMebibytes / 2, MAX_INITIAL_HEAP_MEBIBYTES) + "m"));
+        // In a virtual machine, the first use of a page is slow enough to multiply the length of a collection pause.
+        flags.add("-XX:+AlwaysPreTouch");
         // An array of half a region or more bypasses the young generation, and load buffers have megabytes.
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
