@@ -12,7 +12,7 @@ import java.io.OutputStream;
 
 /// Writes the rows of a query as JSON arrays that commas separate. Only strings that need escaping pass through
 /// Jackson,
-/// whose checks per value would halve the row rate. Not thread-safe.
+/// whose checks per value cost more than the copy. Not thread-safe.
 final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
     private static final JsonFactory JSON = new JsonFactoryBuilder()
             .rootValueSeparator("")
