@@ -136,10 +136,11 @@ final class MergeBuffer {
         }
         int[] codes = target.getCodes();
         if (nullCount > 0) {
-            // A NULL row has an undefined code.
+            // The code of a NULL row is left from earlier merges, but replicas must write the same row groups.
             int maxCode = (int) chunk.getMax(blockIndex);
+            boolean[] nulls = target.getNulls();
             for (int row = offset; row < end; row++) {
-                codes[row] = Math.min(codes[row] & Integer.MAX_VALUE, maxCode);
+                codes[row] = nulls[row] ? maxCode : codes[row];
             }
         }
         StringDictionary source = chunk.getDictionary();

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// radix sorts and writes the rows up to that key. At most one block per input remains for the next round. So memory
 /// follows the number of inputs, which the caller bounds with [MergePlanner], and not their size.
 public final class SegmentMerger {
+    /// A round holds its input and output encoded. With this many row groups of a wide table, each takes up to 32 MB.
+    private static final int MAX_ROW_GROUPS_PER_ROUND = 4;
+
     private final RowSorter sorter = new RowSorter();
     private ByteWriter encoded = new ByteWriter();
     private SegmentWriter writer = new SegmentWriter(encoded);
@@ -148,13 +151,16 @@ public final class SegmentMerger {
         }
     }
 
-    /// Adds a little less than the largest row group, so that the selected rows, whose number varies, fit in one.
+    /// Adds a little less than whole row groups, so that the selected rows, whose number varies, need no further one.
     private static void fillBuffer(MergeBuffer buffer, Queue<UnfinishedInput> unfinished) {
         ColumnBatch rows = buffer.getRows();
         long stringColumnCount = rows.getVectors().stream()
                 .filter(StringVector.class::isInstance)
                 .count();
-        int addedRowCount = RowGroup.getMaxRowCount(1 + (int) stringColumnCount);
+        int addedRowCount = Math.min(
+                RowGroup.getMaxRowCount(1 + (int) stringColumnCount),
+                MAX_ROW_GROUPS_PER_ROUND
+                        * RowGroup.getMaxRowCount(rows.getVectors().size()));
         int rowLimit = rows.getRowCount() + addedRowCount - addedRowCount / 8;
         long stringBytesLimit = RowGroup.getStringBytes(rows) + RowGroup.MAX_STRING_BYTES;
         while (!unfinished.isEmpty()

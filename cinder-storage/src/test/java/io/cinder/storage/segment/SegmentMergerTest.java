@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
@@ -20,6 +21,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +82,29 @@ class SegmentMergerTest {
     }
 
     @Test
+    void writesRowsOfWideTableBeforeReadingHalfOfItsInput() throws IOException {
+        List<Column> columns = IntStream.range(0, 512)
+                .mapToObj(id -> new Column(id, "c" + id, DataType.INT, false))
+                .toList();
+        var schema = new TableSchema(1, columns, List.of(0), List.of(0), 1, null);
+        int rowCount = 24_000;
+        long[] values = new Random(1).longs(rowCount, 0, 256).toArray();
+        var vector = new LongVector(DataType.INT, rowCount);
+        System.arraycopy(values, 0, vector.getValues(), 0, rowCount);
+        var batch = new ColumnBatch(Collections.nCopies(columns.size(), vector), rowCount);
+        var source = new CountingSource(
+                SegmentSource.of(encoder.encodeBatch(schema, batch).getFirst().bytes()), new AtomicLong());
+        List<Long> readBytesByWrite = new ArrayList<>();
+
+        merger.mergeLoadSegments(
+                schema,
+                List.of(Segment.open(source)),
+                _ -> readBytesByWrite.add(source.readBytes().getAndSet(0)));
+
+        assertThat(Collections.max(readBytesByWrite)).isLessThan(source.getSizeBytes() / 2);
+    }
+
+    @Test
     void fillsAddedColumnsWithTheirDefaultsAndOmitsDroppedOnes() throws IOException {
         Column id = new Column(0, "id", DataType.INT, false);
         TableSchema before = new TableSchema(
@@ -122,6 +148,19 @@ class SegmentMergerTest {
 
         assertThatThrownBy(() -> merged.readChunk(0, amount))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_NOT_AVAILABLE);
+    }
+
+    private record CountingSource(SegmentSource delegate, AtomicLong readBytes) implements SegmentSource {
+        @Override
+        public long getSizeBytes() {
+            return delegate.getSizeBytes();
+        }
+
+        @Override
+        public ByteBuffer readRange(long offset, int length) {
+            readBytes.addAndGet(length);
+            return delegate.readRange(offset, length);
+        }
     }
 
     private void checkMerges(int seed, int maxRowsPerLoad) throws IOException {
