@@ -21,7 +21,7 @@ the restore of its job.
 
 ## Options
 
-Only the last two were built.
+Only the last three were built.
 
 | Option | Result |
 |---|---|
@@ -30,6 +30,7 @@ Only the last two were built.
 | Refuse every request by a reused label | Right for the Doris interface, and used there. It would stop the StarRocks connector. |
 | Redirect to the same path with the transaction ID | An end-to-end check that the client still waits. It stops every abandoned request, and replaced the close check. |
 | Accept a load only if it reached its node after the begin, from the begin's host | Stops a load whose thread still waits, and a task that survives on another machine. |
+| Accept one load by label into a transaction with a reused label | Stops the remaining doubling, without a clock. A job that needs more loads must stop reusing labels. |
 
 Two cases were not obvious. A rollback needs the redirect even for a label's first transaction, because it may follow a
 begin that never arrived. And a begin needs it: if a transaction aborts between two loads, a late begin would open
@@ -50,7 +51,12 @@ Take two runs. In both, task A begins label L, and its successor B on the same h
 Then loads X and Y arrive, each on a new connection, followed by B's prepare and commit. In the first run B sent both.
 In the second, X comes from a thread of A that is still running, and Y repeats its rows. Neither request has a sequence
 number or a sender, the prepare has no count, and equal rows are valid input. So the server receives the same bytes from
-the same address at the same times, and must answer both runs alike: to refuse the second is to refuse every restore.
-Only the client can close this, with `txn_id` or with labels that it never reuses, which the connector has an option for.
+the same address at the same times, and must answer both runs alike.
+
+We first concluded that refusing the second run means refusing every restore, and accepted both, which doubled rows
+silently. That was wrong: it means refusing only restores with two loads. B loads at least once after its begin, so if
+the transaction takes one load, either that load is B's or B gets an error and does not commit. The limit is the
+compare-and-set that already orders the writes. A job whose checkpoints need several loads now fails at each restore,
+with a message that names the connector's option for labels that it never reuses. We prefer that to a doubled total.
 
 A rollback from a running A is equally indistinguishable from B's own, but it is not silent: B's commit fails.

@@ -121,8 +121,7 @@ public final class TwoPhaseCommands {
         CommitTransaction commit = command.commit().withAcknowledgements(List.of());
         return changeUnprepared(commit.transactionId(), (transaction, twoPhase) -> {
             if (command.writer().equals(twoPhase.state().writer())) {
-                int addedWriteCount = commit.fingerprint().equals(Fingerprint.NONE) ? 0 : 1;
-                var idle = new TwoPhaseState(commit, twoPhase.state().writeCount() + addedWriteCount, null, false);
+                var idle = new TwoPhaseState(commit, twoPhase.state().writeCount() + 1, null, false);
                 layoutCondition
                         .findViolation(transaction, commit)
                         .ifPresentOrElse(

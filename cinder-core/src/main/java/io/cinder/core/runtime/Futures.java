@@ -1,6 +1,7 @@
 package io.cinder.core.runtime;
 
 import io.cinder.core.error.CinderException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -8,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Ends chains of futures without losing exceptions.
+/// Starts chains of futures on the event loop, and ends them without losing exceptions.
 public final class Futures {
     private Futures() {}
 
@@ -16,6 +17,13 @@ public final class Futures {
     public static <T extends @Nullable Object> CompletableFuture<T> callOnEventLoop(
             Scheduler scheduler, Supplier<CompletableFuture<T>> operation) {
         return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, scheduler);
+    }
+
+    /// Completes on the event loop once `delay` has passed.
+    public static CompletableFuture<Void> completeAfter(Scheduler scheduler, Duration delay) {
+        var elapsed = new CompletableFuture<Void>();
+        scheduler.schedule(delay, () -> elapsed.complete(null));
+        return elapsed;
     }
 
     /// Completes after all of `futures`, even if one fails earlier. It fails if any of them did.

@@ -17,8 +17,8 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
     /// The default of Stream Load.
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
 
-    /// The default of StarRocks. A failed Flink job loses its last checkpoint's rows unless it is restored by then.
-    private static final Duration DEFAULT_PREPARED_TIMEOUT = Duration.ofDays(1);
+    /// Covers a weekend, because a failed Flink job loses its last checkpoint's rows unless it is restored by then.
+    private static final Duration DEFAULT_PREPARED_TIMEOUT = Duration.ofDays(3);
 
     /// A Doris or StarRocks option that Cinder lacks. It is refused, so that no client relies on its effect.
     ///

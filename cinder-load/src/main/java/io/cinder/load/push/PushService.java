@@ -2,12 +2,12 @@ package io.cinder.load.push;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.Label;
-import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.protocol.twophase.TransactionStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +48,9 @@ public final class PushService {
         return runPush(request, () -> new TwoPhasePush(loader, request, body, null).start());
     }
 
-    /// Like [#startPush], but adds the rows to an open two-phase transaction.
-    public CompletableFuture<PushReport> appendRows(PushRequest request, InputQueue body, TransactionId targetId) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, targetId).start());
+    /// Like [#startPush], but adds the rows to a two-phase transaction. It fails if `target` is outdated.
+    public CompletableFuture<PushReport> appendRows(PushRequest request, InputQueue body, TransactionStatus target) {
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, target).start());
     }
 
     public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -18,7 +17,6 @@ import io.cinder.load.transaction.TwoPhaseTransactions;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.twophase.BeginTwoPhase;
-import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +32,7 @@ final class TwoPhasePush {
     private final TwoPhaseTransactions transactions;
     private final Scheduler scheduler;
     private final PushRequest request;
-    private final @Nullable TransactionId targetId;
+    private final @Nullable TransactionStatus target;
     private final LoadPipeline pipeline;
     private final RowTally tally;
     private final PhaseTimer phases;
@@ -44,13 +42,13 @@ final class TwoPhasePush {
     private boolean stopped;
     private long inputBytes;
 
-    /// @param targetId the open transaction to add the rows to; null to begin one and prepare it
-    TwoPhasePush(Loader loader, PushRequest request, InputQueue body, @Nullable TransactionId targetId) {
+    /// @param target the open transaction to add the rows to; null to begin one and prepare it
+    TwoPhasePush(Loader loader, PushRequest request, InputQueue body, @Nullable TransactionStatus target) {
         this.loader = loader;
         this.transactions = loader.transactions().getTwoPhaseTransactions();
         this.scheduler = loader.node().environment().scheduler();
         this.request = request;
-        this.targetId = targetId;
+        this.target = target;
         this.pipeline =
                 loader.pipelines().createPipeline(body, request.options().input());
         this.tally = new RowTally(request.options().maxFilterRatio());
@@ -62,7 +60,7 @@ final class TwoPhasePush {
         timeoutTimer = scheduler.schedule(
                 request.options().timeout(), () -> failPush(request.options().createTimeoutError()));
         continueWith(
-                pipeline.start(targetId == null ? this::beginTransaction : this::joinTransaction), this::finishWrite);
+                pipeline.start(target == null ? this::beginTransaction : this::joinTransaction), this::finishWrite);
         return result;
     }
 
@@ -81,25 +79,17 @@ final class TwoPhasePush {
     }
 
     private void joinTransaction() {
-        continueWith(
-                transactions
-                        .readStatus(request.databaseName(), new TransactionSelector.ById(requireNonNull(targetId)))
-                        .thenCompose(status -> {
-                            checkTable(status);
-                            return transactions.startWrite(status);
-                        }),
-                this::startLoading);
-    }
-
-    /// The caller has checked the user's privilege only for the table that the request names.
-    private void checkTable(TransactionStatus status) {
+        TransactionStatus status = requireNonNull(target);
+        // The caller has checked the user's privilege only for the table that the request names.
         Optional<TableDescriptor> table =
                 loader.node().metadata().getCachedCatalog().findTable(request.databaseName(), request.tableName());
         if (table.isEmpty() || !table.get().id().equals(status.tableId())) {
-            throw new CinderException(
+            failPush(new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
                     "The transaction with label '%s' did not begin on table '%s'"
-                            .formatted(request.label(), request.tableName()));
+                            .formatted(request.label(), request.tableName())));
+        } else {
+            continueWith(transactions.startWrite(status), this::startLoading);
         }
     }
 
@@ -129,7 +119,7 @@ final class TwoPhasePush {
         inputBytes = input.sizeBytes();
         CompletableFuture<TransactionStatus> status =
                 transactions.finishWrite(requireNonNull(write), input.fingerprint(), tally.getCounters(inputBytes));
-        if (targetId == null) {
+        if (target == null) {
             status = status.thenCompose(idle ->
                     transactions.prepareTransaction(idle, request.options().preparedTimeout()));
         }
@@ -145,7 +135,7 @@ final class TwoPhasePush {
     }
 
     private void reportStatus(TransactionStatus status) {
-        if (status.state() == LabelState.ABORTED || (targetId == null && status.state() == LabelState.PREPARE)) {
+        if (status.state() == LabelState.ABORTED || (target == null && status.state() == LabelState.PREPARE)) {
             failPush(status.createRefusal("load into"));
         } else {
             completePush(new PushOutcome.Pending());

@@ -3,7 +3,6 @@ package io.cinder.server.push;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cinder.core.id.Label;
-import io.cinder.core.id.TransactionId;
 import io.cinder.format.InputDialect;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.push.PushOptions;
@@ -12,6 +11,7 @@ import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.history.RejectedRowLog;
@@ -66,8 +66,7 @@ public final class HttpPushes {
     }
 
     /// Loads the body of `exchange` into a new transaction, and then gives `responder` the outcome and the fields of
-    /// the
-    /// response.
+    /// the response.
     void startPush(
             HttpExchange exchange,
             PushRequest request,
@@ -85,14 +84,10 @@ public final class HttpPushes {
     void appendRows(
             HttpExchange exchange,
             PushRequest request,
-            TransactionId targetId,
+            TransactionStatus target,
             BiConsumer<PushOutcome, Map<String, Object>> responder) {
         loadBody(
-                exchange,
-                request,
-                /* isTwoPhase= */ true,
-                body -> pushes.appendRows(request, body, targetId),
-                responder);
+                exchange, request, /* isTwoPhase= */ true, body -> pushes.appendRows(request, body, target), responder);
     }
 
     private void loadBody(

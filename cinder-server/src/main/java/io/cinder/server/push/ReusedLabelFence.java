@@ -1,5 +1,7 @@
 package io.cinder.server.push;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
@@ -7,10 +9,12 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.NodeResponses;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.server.http.HttpExchange;
 import java.time.Duration;
 import java.util.Set;
@@ -22,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 /// waiting for theirs. So a node accepts a load that names a reused label only if it arrived after the begin, from the
 /// host that sent the begin. A node that did not answer during the begin cannot know when a request in its socket
 /// buffers arrived, and accepts none.
+///
+/// A sender that still runs on its successor's host passes those checks, so such a transaction also takes only one
+/// load by label. If that was the wrong one, the successor's is refused, and the successor does not commit.
 public final class ReusedLabelFence {
     /// Lets a node that has just resumed read the requests that arrived during its pause.
     private static final Duration DRAIN_DELAY = Duration.ofMillis(250);
@@ -47,11 +54,11 @@ public final class ReusedLabelFence {
     /// Call this on the event loop.
     public ReusedLabelFence(NodeContext node) {
         this.node = node;
-        node.rpc().registerHandler(DrainRequests.class, _ -> {
-            var drained = new CompletableFuture<Empty>();
-            node.environment().scheduler().schedule(DRAIN_DELAY, () -> drained.complete(Empty.INSTANCE));
-            return drained;
-        });
+        node.rpc()
+                .registerHandler(
+                        DrainRequests.class,
+                        _ -> Futures.completeAfter(node.environment().scheduler(), DRAIN_DELAY)
+                                .thenApply(_ -> Empty.INSTANCE));
         node.rpc().registerHandler(AdmitLoads.class, request -> {
             admissions.put(request.transactionId(), new Admission(request.clientHost(), System.nanoTime()));
             return CompletableFuture.completedFuture(Empty.INSTANCE);
@@ -81,10 +88,19 @@ public final class ReusedLabelFence {
         }
     }
 
+    /// The load must then start from this `status`. The ID that a redirect adds to the query does not exempt it.
+    static void checkOnlyLoad(HttpExchange load, TransactionStatus status) {
+        if (status.holdsReusedLabel()
+                && load.findHeader(TransactionAddressing.ID_PARAMETER).isEmpty()
+                && requireNonNull(status.progress()).state().writeCount() > 0) {
+            throw createRefusal(status.id(), "this one already has a load, which may be from the earlier client");
+        }
+    }
+
     private static CinderException createRefusal(TransactionId id, String cause) {
         return new CinderException(
                 ErrorCode.INVALID_TRANSACTION_STATE,
-                "Cannot load into transactionId=%s by label: an earlier transaction had the same label, and %s. Send the header txn_id, or use a new label"
+                "Cannot load into transactionId=%s by label: an earlier transaction had the same label, and %s. Roll back, and then send the header txn_id with every load, or use a new label, as the Flink connector does with sink.exactly-once.enable-label-gen=false"
                         .formatted(id, cause));
     }
 

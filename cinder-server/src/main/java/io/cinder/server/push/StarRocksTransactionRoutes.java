@@ -25,7 +25,6 @@ import java.util.function.BiConsumer;
 
 /// Serves the Stream Load transaction interface of StarRocks, and `_cancel`. Thread-safe.
 public final class StarRocksTransactionRoutes {
-
     private final TransactionGateway gateway;
     private final HttpPushes pushes;
     private final ReusedLabelFence fence;
@@ -106,7 +105,8 @@ public final class StarRocksTransactionRoutes {
             TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
             return;
         }
-        pushes.appendRows(exchange, request, status.id(), (outcome, fields) -> {
+        ReusedLabelFence.checkOnlyLoad(exchange, status);
+        pushes.appendRows(exchange, request, status, (outcome, fields) -> {
             fields.put(
                     "Status",
                     outcome instanceof PushOutcome.Failed(CinderException error) ? getStatusName(error) : "OK");

@@ -126,7 +126,9 @@ final class TwoPhaseLoad {
                     body.endInput();
                     return targetId == null
                             ? services.pushes().prepareRows(request, body)
-                            : services.pushes().appendRows(request, body, targetId);
+                            : getTransactions(services)
+                                    .readStatus(Workload.DATABASE, new TransactionSelector.ById(targetId))
+                                    .thenCompose(status -> services.pushes().appendRows(request, body, status));
                 })
                 .thenApply(report -> switch (report.outcome()) {
                     case PushOutcome.Pending _ -> requireNonNull(report.transactionId());

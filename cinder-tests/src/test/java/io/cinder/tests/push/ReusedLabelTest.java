@@ -28,14 +28,39 @@ class ReusedLabelTest {
     @ParameterizedTest
     @ValueSource(strings = {"load", "prepare", "commit", "rollback"})
     void ignoresAbandonedRequestOfEarlierTransaction(String step) {
-        beginTwice();
+        long id = beginTwice();
         assertThat(client.loadBatch(1, LABEL, 1)).isEqualTo("OK");
 
         abandonRequest(client.createStep(step, LABEL, Batches.formatRows(1, Batches.ROW_COUNT)));
 
-        assertThat(client.loadBatch(2, LABEL, 2)).isEqualTo("OK");
+        RawRequest load = client.createStep("load", LABEL, Batches.formatRows(2, Batches.ROW_COUNT));
+        assertThat(client.sendRequest(2, load.withHeader("txn_id", Long.toString(id)))
+                        .get("Status")
+                        .asText())
+                .isEqualTo("OK");
         assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
         assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void acceptsLoadAfterAbandonedOne() {
+        beginTwice();
+        abandonRequest(client.createStep("load", LABEL, Batches.formatRows(1, Batches.ROW_COUNT)));
+
+        assertThat(client.loadBatch(1, LABEL, 2)).isEqualTo("OK");
+        assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(2);
+    }
+
+    @Test
+    void refusesSecondOfTwoLoadsFromSurvivingSenderAndItsSuccessor() {
+        beginTwice();
+
+        assertThat(client.loadBatch(1, LABEL, 1)).isEqualTo("OK");
+        assertThat(client.loadBatch(2, LABEL, 1)).isEqualTo("FAILED");
+
+        assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1);
     }
 
     @Test
