@@ -8,6 +8,7 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
@@ -105,9 +106,7 @@ final class LightweightNode implements PublishSubscriber.Applier {
             if (CinderException.from(failure).getCode() != ErrorCode.OVERLOADED) {
                 return CompletableFuture.failedFuture(failure);
             }
-            var delayed = new CompletableFuture<LeaderRequest<R>>();
-            getScheduler().schedule(RETRY_DELAY, () -> delayed.complete(request));
-            return delayed.thenCompose(this::callLeader);
+            return Futures.completeAfter(getScheduler(), RETRY_DELAY).thenCompose(_ -> callLeader(request));
         });
     }
 

@@ -56,8 +56,7 @@ public final class GroupRecovery {
     }
 
     /// Applies only committed entries. Another leader may have replaced a later one, and given its tablet versions to
-    /// rows
-    /// that the nodes now hold.
+    /// rows that the nodes now hold.
     private static Optional<ClusterIdentity> replayLog(
             MemberStorage storage, CheckpointStore store, StateMachine stateMachine) {
         storage.restoreState(store, stateMachine);

@@ -309,8 +309,7 @@ final class RaftSession implements RaftExecutor.Listener {
                 return;
             }
             // A former leader can acknowledge entries that it appended itself and has not synced yet. A sole voter that
-            // restarts
-            // takes a learner's longer log as proof of its own lost entries, and would wait forever.
+            // restarts takes a learner's longer log as proof of its own lost entries, and would wait forever.
             if (payload instanceof RaftEnvelope.AppendSuccess
                     || node.state().remoteVotingMembers().isEmpty()) {
                 executor.runGuarded(storage::syncChanges);

@@ -4,6 +4,7 @@ import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.membership.Heartbeat;
@@ -46,12 +47,10 @@ public final class LeaderRelay {
 
     private CompletableFuture<?> shareProbe(ProbeLeader probe) {
         if (unsentProbe == null) {
-            var due = new CompletableFuture<ProbeLeader>();
-            scheduler.schedule(PROBE_DELAY, () -> {
+            unsentProbe = Futures.completeAfter(scheduler, PROBE_DELAY).thenCompose(_ -> {
                 unsentProbe = null;
-                due.complete(probe);
+                return callLeader(probe);
             });
-            unsentProbe = due.thenCompose(this::callLeader);
         }
         return unsentProbe;
     }

@@ -65,6 +65,17 @@ class LeadershipTest {
     }
 
     @Test
+    void appliesEntryOnFollowersAtOnceAfterRead() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
+        for (int round = 0; round < 20; round++) {
+            group.commitEntries(1);
+            simulation.await(group.waitForLeader().log.confirmLeadership());
+            simulation.runFor(Duration.ofMillis(5));
+            assertThat(group.getMembers()).extracting(Member::getAppliedIndex).containsOnly(group.getCommitIndex());
+        }
+    }
+
+    @Test
     void sharesOneSyncAmongConcurrentEntries() {
         Member leader = SimulatedGroup.startGroup(simulation, 3).waitForLeader();
         long initialSyncCount = leader.process.getDisk().getSyncCount();

@@ -142,12 +142,9 @@ final class ConsumerTask {
     /// While clients wait for pushes, a backlog keeps the task busy for only half of the time.
     private void yieldToPushes(long batchStartNanos) {
         if (context.loader().pipelines().hasRecentPush()) {
-            var resumed = new CompletableFuture<Empty>();
             Scheduler scheduler = context.getScheduler();
-            scheduler.schedule(
-                    Duration.ofNanos(Math.min(scheduler.getNanoTime() - batchStartNanos, MAX_PAUSE_NANOS)),
-                    () -> resumed.complete(Empty.INSTANCE));
-            pause = resumed;
+            pause = Futures.completeAfter(
+                    scheduler, Duration.ofNanos(Math.min(scheduler.getNanoTime() - batchStartNanos, MAX_PAUSE_NANOS)));
         }
     }
 

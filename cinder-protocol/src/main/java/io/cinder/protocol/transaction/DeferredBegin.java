@@ -18,7 +18,6 @@ public record DeferredBegin(
         TransactionId transactionId, DatabaseId databaseId, int schemaVersion, BeginTransaction request)
         implements Command<Empty> {
     /// When a loader sends this by itself. Nearly every push has committed by then, and a longer one should be visible
-    /// to
-    /// its retries.
+    /// to its retries.
     public static final Duration MAX_DELAY = Duration.ofMillis(100);
 }

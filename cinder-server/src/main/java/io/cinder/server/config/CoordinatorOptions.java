@@ -8,12 +8,6 @@ import picocli.CommandLine.Option;
 
 /// The settings of `cinder coordinator`.
 public final class CoordinatorOptions extends ServerOptions {
-    @Option(names = "--http-port", paramLabel = "PORT", description = "Port for health and metrics.")
-    int httpPort = 8030;
-
-    @Option(names = "--internal-port", paramLabel = "PORT", description = "Port for other Cinder processes.")
-    int internalPort = 9010;
-
     @Option(
             names = "--replacement-delay-seconds",
             paramLabel = "SECONDS",
@@ -35,6 +29,10 @@ public final class CoordinatorOptions extends ServerOptions {
                     "Replicas moving to one node at once. Decommissioning uses half, and balancing a quarter. Default: ${DEFAULT-VALUE}.")
     int maxIncomingReplicas = CoordinatorConfig.DEFAULT.maxIncomingReplicasPerNode();
 
+    public CoordinatorOptions() {
+        super(/* httpPort= */ 8030, /* internalPort= */ 9010);
+    }
+
     public CoordinatorConfig createCoordinatorConfig() {
         checkArgument(
                 replacementDelaySeconds >= 0 && removalDelaySeconds >= 0,
@@ -52,15 +50,5 @@ public final class CoordinatorOptions extends ServerOptions {
                 defaults.historyRetention(),
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize());
-    }
-
-    @Override
-    public int getHttpPort() {
-        return httpPort;
-    }
-
-    @Override
-    public int getInternalPort() {
-        return internalPort;
     }
 }

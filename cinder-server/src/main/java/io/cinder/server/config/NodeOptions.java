@@ -7,15 +7,6 @@ import picocli.CommandLine.Option;
 
 /// The settings of `cinder node`. The default ports are those of Doris.
 public final class NodeOptions extends ServerOptions {
-    @Option(
-            names = "--http-port",
-            paramLabel = "PORT",
-            description = "Port for loads, SQL over HTTP, health and metrics.")
-    int httpPort = 8040;
-
-    @Option(names = "--internal-port", paramLabel = "PORT", description = "Port for other Cinder processes.")
-    int internalPort = 9060;
-
     @Option(names = "--mysql-port", paramLabel = "PORT", description = "Port for the MySQL protocol.")
     public int mysqlPort = 9030;
 
@@ -46,14 +37,8 @@ public final class NodeOptions extends ServerOptions {
             description = "Compile the row path and load the SQL planner at start. Default: ${DEFAULT-VALUE}.")
     public boolean warmUp = true;
 
-    @Override
-    public int getHttpPort() {
-        return httpPort;
-    }
-
-    @Override
-    public int getInternalPort() {
-        return internalPort;
+    public NodeOptions() {
+        super(/* httpPort= */ 8040, /* internalPort= */ 9060);
     }
 
     public String getRack() {

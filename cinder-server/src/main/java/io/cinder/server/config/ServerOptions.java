@@ -66,8 +66,19 @@ public abstract sealed class ServerOptions permits CoordinatorOptions, NodeOptio
             description = "Address at which other processes reach this one. Default: the value of host.")
     private @Nullable String advertisedHost;
 
+    @Option(names = "--http-port", paramLabel = "PORT", description = "Port for the HTTP API, health and metrics.")
+    private int httpPort;
+
+    @Option(names = "--internal-port", paramLabel = "PORT", description = "Port for other Cinder processes.")
+    private int internalPort;
+
     @Mixin
     public TlsOptions tls = new TlsOptions();
+
+    ServerOptions(int httpPort, int internalPort) {
+        this.httpPort = httpPort;
+        this.internalPort = internalPort;
+    }
 
     @Option(
             names = ConfigFile.FLAG,
@@ -77,9 +88,13 @@ public abstract sealed class ServerOptions permits CoordinatorOptions, NodeOptio
         command.defaultValueProvider(new ConfigFile(path, command));
     }
 
-    public abstract int getHttpPort();
+    public int getHttpPort() {
+        return httpPort;
+    }
 
-    public abstract int getInternalPort();
+    public int getInternalPort() {
+        return internalPort;
+    }
 
     public Address getAdvertisedAddress() {
         return new Address(Objects.requireNonNullElse(advertisedHost, host), getInternalPort());

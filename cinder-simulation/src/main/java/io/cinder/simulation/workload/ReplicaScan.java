@@ -6,6 +6,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.simulation.cluster.SimulatedNode;
@@ -37,12 +38,8 @@ final class ReplicaScan {
         return node.storage()
                 .getReplicaReader()
                 .openSnapshot(tabletId, version, TableRead.STEP_TIMEOUT)
-                .thenCompose(snapshot -> {
-                    var delayElapsed = new CompletableFuture<Void>();
-                    environment.scheduler().schedule(delay, () -> delayElapsed.complete(null));
-                    return delayElapsed.thenCompose(
-                            _ -> environment.workers().submit(WorkClass.QUERY, () -> readRows(snapshot)));
-                });
+                .thenCompose(snapshot -> Futures.completeAfter(environment.scheduler(), delay)
+                        .thenCompose(_ -> environment.workers().submit(WorkClass.QUERY, () -> readRows(snapshot))));
     }
 
     private static List<Payload.Row> readRows(TabletSnapshot snapshot) {

@@ -37,8 +37,7 @@ public final class Compactor {
     private static final int MAX_RANK = 2;
 
     /// The first replica adds up to this share, which varies by tablet. Otherwise all tablets of a table would merge at
-    /// the
-    /// same moment, and delay the pushes of that moment.
+    /// the same moment, and delay the pushes of that moment.
     private static final double STAGGER_RATIO = 0.125;
 
     private static final int STAGGER_STEP_COUNT = 8;
