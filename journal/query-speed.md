@@ -40,5 +40,31 @@ These runs had a load average of about 50 on 8 cores, and the JIT compiler took 
 
 Before that last change, four columns streamed 1.6 million rows a second over HTTP and 1.3 million over MySQL.
 
-A node starts two tasks per scan and doubles them every 5 ms while tablets wait, because each task adds a copy of every
-group to the final merge. This schedule is reasoned, not measured.
+## Small segments and many groups
+
+With 100 queries a second beside pushes, query p99 was near 170 ms. Profiles showed cache misses more than instructions:
+a selective query decoded the key column of every small segment, and 1,024 rows of each column where ten matched.
+
+The method is the one above, with 18 or 98 segments per tablet, and the L2 cache flushed before each query. Cells are the
+least / median thread CPU time in ms, on a saturated machine. The parts of a row were not measured separately.
+
+| Change, added to those above it | Store 100, 18 | Store 100, 98 | Store 1, 18 | By category |
+|---|---|---|---|---|
+| None (first run; second run) | 5.0 / 6.8; 4.9 / 7.9 | 8.9 / 14.3; 9.3 / 14.5 | 72 / 104; 64 / 89 | 32 / 46; 30 / 37 |
+| Run index; only rows in range are decoded; two-word string keys; one initial task; serial final merge (7434ea8) | 3.8 / 5.8 | 4.9 / 7.9 | 50 / 65 | 33 / 46 |
+| Indexes cached apart from chunks; top-N candidates by abbreviated key; final merge in eight partitions (c910c9d) | 2.4 / 5.5 | 4.3 / 6.7 | 53 / 73 | 31 / 43 |
+| Keys are compared and misses collected in two loops: no gain, removed | 3.2 / 4.9 | 3.8 / 7.6 | 56 / 71 | 31 / 44 |
+
+A further small segment cost 2.6 to 2.9 µs at the median, and now costs 0.5 to 1.1 µs. Store 100 allocates 4.1 MB instead
+of 8.7 MB. Store 1 still allocates 105 MB.
+
+**Removing the parallel merge was wrong.** It had shown no gain before, and one thread uses less CPU. But on real nodes
+the receiver's merge of store 1 had 2.2 times the samples of that node's scan. On 4 vCPUs the query took 49 and 46 ms with
+a serial merge, and 43 and 37 ms with eight partitions, for about 12% more CPU. Each row is now hashed once for
+partitioning, and not once per partition.
+
+**Hedges fed an overload.** On a saturated machine, one node sent 1,217 hedge requests for 4,616 first ones. A token bucket
+now limits them. Its own gain was not measured.
+
+A node starts one task per scan, and doubles them every 3 ms while it has idle workers and the scan holds few groups,
+because each task adds a copy of every group to the final merge. This schedule is reasoned, not measured.

@@ -59,7 +59,6 @@ final class StringTable {
         for (int probe = 0; probe < count; probe++) {
             codes[probe] = hashIndex.peekEntry(hashKey(probe));
         }
-        discardUnequalCandidates(codes, count);
         int missCount = collectMisses(codes, count);
         for (int miss = 0; miss < missCount; miss++) {
             int probe = missedProbes[miss];
@@ -87,19 +86,12 @@ final class StringTable {
         return (int) HashIndex.mixWord(HashIndex.mixWord(probeKeys[2 * probe]) ^ probeKeys[2 * probe + 1]);
     }
 
-    private void discardUnequalCandidates(int[] codes, int count) {
-        for (int probe = 0; probe < count; probe++) {
-            long difference = getKeyDifference(codes[probe], probe) | (probeKeys[2 * probe + 1] >>> 63);
-            // ABSENT has all bits set.
-            codes[probe] |= (int) ((difference | -difference) >> 63);
-        }
-    }
-
-    private int collectMisses(int[] codes, int count) {
+    private int collectMisses(int[] candidates, int count) {
         int missCount = 0;
         for (int probe = 0; probe < count; probe++) {
+            long difference = getKeyDifference(candidates[probe], probe) | (probeKeys[2 * probe + 1] >>> 63);
             missedProbes[missCount] = probe;
-            missCount += codes[probe] >>> 31;
+            missCount += (int) ((difference | -difference) >>> 63);
         }
         return missCount;
     }
