@@ -93,7 +93,7 @@ final class RaftReceiver {
                 Math.min(failure.rejectedIndex(), Math.max(failure.lastIndex(), follower.matchIndex()) + 2);
         follower.nextIndex(rejectedIndex);
         var adjusted = new AppendFailure(rejectedIndex, failure.lastIndex(), failure.sequence());
-        node.handle(RaftModels.toMessage(envelope.sender(), envelope.term(), adjusted));
+        node.handle(RaftMessages.toMessage(envelope.sender(), envelope.term(), adjusted));
     }
 
     private void receiveSnapshotOffer(RaftEnvelope envelope, InstallSnapshot offer) {
@@ -127,10 +127,10 @@ final class RaftReceiver {
     }
 
     private void sendAnswer(GroupMember leader, RaftEnvelope.Payload answer) {
-        node.send(leader, RaftModels.toMessage((GroupMember) state.localEndpoint(), state.term(), answer));
+        node.send(leader, RaftMessages.toMessage((GroupMember) state.localEndpoint(), state.term(), answer));
     }
 
     private void deliverEnvelope(RaftEnvelope envelope) {
-        node.handle(RaftModels.toMessage(envelope.sender(), envelope.term(), envelope.payload()));
+        node.handle(RaftMessages.toMessage(envelope.sender(), envelope.term(), envelope.payload()));
     }
 }

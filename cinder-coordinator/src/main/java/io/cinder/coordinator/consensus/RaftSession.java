@@ -83,7 +83,7 @@ final class RaftSession implements RaftExecutor.Listener {
         this.stateMachine = new StateMachineAdapter(
                 context, storage, executor, this::hasEstablishedLeadership, this::onEntryApplied);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
-                .setGroupId(RaftModels.GROUP_ID)
+                .setGroupId(RaftMessages.GROUP_ID)
                 .setRestoredState(RaftModels.toRestoredState(localMember, admission.initialMembers(), storage))
                 .setConfig(createRaftConfig(context.config()))
                 .setExecutor(executor)
@@ -303,7 +303,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final class EnvelopeSender implements Transport {
         @Override
         public void send(RaftEndpoint endpoint, RaftMessage message) {
-            RaftEnvelope.Payload payload = RaftModels.toPayload(
+            RaftEnvelope.Payload payload = RaftMessages.toPayload(
                     message, storage.getLastPosition().index(), context.config().transferChunkBytes());
             if (executor.isStopped() || !isAllowed(payload)) {
                 return;
