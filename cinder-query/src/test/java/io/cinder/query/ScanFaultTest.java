@@ -139,6 +139,15 @@ class ScanFaultTest {
     }
 
     @Test
+    void countsBufferedPagesAsQueryMemory() {
+        String query = "SELECT id, LPAD('', 4000, 'x'), LPAD('', 4000, 'y') FROM t";
+        assertThatThrownBy(() -> createCluster(1, 2_000_000, SPLITTING.withResultLimits(800, 1 << 30, 1 << 30))
+                        .queryRows(query))
+                .hasMessageContaining("maxQueryMemoryBytes=2000000");
+        assertThat(createCluster(1, 2_000_000, STREAMING).queryRows(query)).hasSize(1000);
+    }
+
+    @Test
     void returnsRowsThatExceedPageSize() {
         assertThat(createCluster(1).queryRows("SELECT LPAD(id, 5000, 'x') FROM t WHERE id < 50"))
                 .hasSize(50)

@@ -33,8 +33,14 @@ public final class ClusterScenario {
     /// What a run did. Two runs of one seed have equal summaries.
     ///
     /// @param traceHash covers the order and time of all events, and the contents of all messages
+    /// @param invalidRecordCount the records that a routine load had to skip
     public record Summary(
-            long traceHash, Duration virtualTime, int faultCount, int labelCount, int answeredReadCount) {}
+            long traceHash,
+            Duration virtualTime,
+            int faultCount,
+            int labelCount,
+            int answeredReadCount,
+            long invalidRecordCount) {}
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -68,7 +74,8 @@ public final class ClusterScenario {
                 Duration.ofNanos(simulation.getNanoTime()),
                 faults.getFaultCount(),
                 workload.getLabelCount(),
-                workload.getAnsweredReadCount());
+                workload.getAnsweredReadCount(),
+                workload.countInvalidRecords());
     }
 
     private void runRound(Duration faultDuration) {

@@ -31,6 +31,15 @@ class ClusterScenarioTest {
         assertThat(summaries).extracting(ClusterScenario.Summary::traceHash).doesNotHaveDuplicates();
     }
 
+    @Test
+    void replaysRoutineLoadWithInvalidRecordsIdenticallyFromSeed() {
+        long seed = listSeeds()
+                .filter(candidate -> ClusterScenario.runSeed(candidate).invalidRecordCount() > 0)
+                .findFirst()
+                .orElseThrow();
+        assertThat(ClusterScenario.runSeed(seed)).isEqualTo(ClusterScenario.runSeed(seed));
+    }
+
     private static List<ClusterScenario.Summary> runFirstSeeds() {
         return listSeeds().limit(5).mapToObj(ClusterScenario::runSeed).toList();
     }

@@ -72,6 +72,24 @@ class RepairTest {
     }
 
     @Test
+    void fillsGapFromAnnouncedMergeWhenNoRequestReachesPeers() {
+        cluster.runLoads(3, 50, ALL_NODES);
+        for (int peerIndex = 0; peerIndex < 2; peerIndex++) {
+            simulation
+                    .getNetwork()
+                    .blockLink(
+                            cluster.getNode(2).getAddress(),
+                            cluster.getNode(peerIndex).getAddress());
+        }
+        cluster.runLoads(1, 50, 0, 1);
+        cluster.runLoads(200, 50, ALL_NODES);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        cluster.assertReadsAreExact(2);
+        cluster.assertSnapshotIsExact(simulation.await(cluster.openSnapshot(2, TABLET, 4)), TABLET, 4);
+    }
+
+    @Test
     void repairsCorruptionThatScrubFinds() {
         corruptSettledReplica();
         simulation.runUntil(() -> cluster.getStatistics(0).totals().corruptRowsetCount() > 0);

@@ -114,9 +114,7 @@ final class RoutineLoadClient {
         long skippedCount = jobs.stream()
                 .mapToLong(job -> job.counters().rejectedRowCount())
                 .sum();
-        long invalidCount = endOffsets.values().stream()
-                .mapToLong(SimulatedTopic::countInvalidRecords)
-                .sum();
+        long invalidCount = countInvalidRecords();
         if (skippedCount != invalidCount) {
             throw new PromiseViolation(
                     Promise.EXACT,
@@ -124,6 +122,12 @@ final class RoutineLoadClient {
                             .formatted(skippedCount, invalidCount));
         }
         return Optional.empty();
+    }
+
+    long countInvalidRecords() {
+        return topic.getEndOffsets().values().stream()
+                .mapToLong(SimulatedTopic::countInvalidRecords)
+                .sum();
     }
 
     private static void checkPrefixes(

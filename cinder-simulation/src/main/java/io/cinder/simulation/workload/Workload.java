@@ -121,6 +121,10 @@ public final class Workload {
         return runningOperationCount;
     }
 
+    public long countInvalidRecords() {
+        return routineLoad.map(RoutineLoadClient::countInvalidRecords).orElse(0L);
+    }
+
     public int getLabelCount() {
         return labelCount;
     }
