@@ -94,6 +94,8 @@ record DayScenario(BenchContext context) {
         report.addFigure("pushMaxMs", pushes.getPercentileMillis(100));
         report.addFigure("queryP50Ms", traffic.getQueries().getPercentileMillis(50));
         report.addFigure("queryP99Ms", traffic.getQueries().getPercentileMillis(99));
+        report.addCount("queryCount", traffic.getQueries().getCount());
+        report.addCount("failedQueryCount", traffic.getQueries().getFailureCount());
         context.reportPeakMemory();
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.query.scan;
 
+import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.query.memory.MemoryAccount;
@@ -18,25 +19,28 @@ final class CachedSegment {
     private static final int BLOCK_OVERHEAD_BYTES = 96;
 
     private final ChunkCache cache;
+    private final TabletId tabletId;
     private final Segment segment;
     private final int rowGroupCount;
 
-    private final EntryTable<ColumnChunk> chunks;
+    private final EntryTable<ColumnChunk> bulkChunks;
+    private final EntryTable<ColumnChunk> selectiveChunks;
     private final EntryTable<@Nullable RunIndex> indexes;
 
-    private long sizeBytes;
     private boolean isReleased;
     private volatile @Nullable VersionFilter lastFilter;
 
     private record Entry<T extends @Nullable Object>(
             int columnId, T value, long sizeBytes, @Nullable Entry<T> next) {}
 
-    CachedSegment(ChunkCache cache, Segment segment) {
+    CachedSegment(ChunkCache cache, TabletId tabletId, Segment segment) {
         this.cache = cache;
+        this.tabletId = tabletId;
         this.segment = segment;
         rowGroupCount = segment.getRowGroupCount();
-        indexes = new EntryTable<>();
-        chunks = new EntryTable<>();
+        indexes = new EntryTable<>(/* isSelective= */ true);
+        selectiveChunks = new EntryTable<>(/* isSelective= */ true);
+        bulkChunks = new EntryTable<>(/* isSelective= */ false);
     }
 
     Segment getSegment() {
@@ -58,8 +62,11 @@ final class CachedSegment {
 
     /// Passes the memory of the chunk to `addBytes` before it is allocated. It does so for a hit too, because the
     /// caller can hold the chunk beyond its eviction.
-    ColumnChunk readChunk(int rowGroupIndex, Column column, LongConsumer addBytes) {
-        Entry<ColumnChunk> entry = chunks.findEntry(rowGroupIndex, column);
+    ColumnChunk readChunk(int rowGroupIndex, Column column, boolean isSelective, LongConsumer addBytes) {
+        Entry<ColumnChunk> entry = selectiveChunks.findEntry(rowGroupIndex, column);
+        if (entry == null) {
+            entry = bulkChunks.findEntry(rowGroupIndex, column);
+        }
         if (entry != null) {
             addBytes.accept(entry.sizeBytes());
             return entry.value();
@@ -75,7 +82,7 @@ final class CachedSegment {
             addBytes.accept(-dictionaryBytes);
             chunkBytes += dictionaryBytes;
         }
-        chunks.addEntry(rowGroupIndex, column, chunk, chunkBytes);
+        (isSelective ? selectiveChunks : bulkChunks).addEntry(rowGroupIndex, column, chunk, chunkBytes);
         return chunk;
     }
 
@@ -86,8 +93,9 @@ final class CachedSegment {
         if (entry != null) {
             return entry.value();
         }
-        RunIndex index =
-                RunIndex.tryBuild(readChunk(rowGroupIndex, column, chunkMemory::ensureSizeBytes), column.type());
+        RunIndex index = RunIndex.tryBuild(
+                readChunk(rowGroupIndex, column, /* isSelective= */ false, chunkMemory::ensureSizeBytes),
+                column.type());
         indexes.addEntry(
                 rowGroupIndex, column, index, ENTRY_OVERHEAD_BYTES + (index == null ? 0 : index.getSizeBytes()));
         return index;
@@ -96,9 +104,12 @@ final class CachedSegment {
     /// Drops all entries, and returns their size. The caller holds the cache's lock.
     long releaseEntries() {
         isReleased = true;
-        chunks.clear();
-        indexes.clear();
-        return sizeBytes;
+        return evictEntries(/* isSelective= */ true) + evictEntries(/* isSelective= */ false);
+    }
+
+    /// Like [#releaseEntries], for one kind of entries, which may be added again.
+    long evictEntries(boolean isSelective) {
+        return isSelective ? indexes.clearEntries() + selectiveChunks.clearEntries() : bulkChunks.clearEntries();
     }
 
     private long getEncodedBytes(int rowGroupIndex, Column column) {
@@ -113,6 +124,13 @@ final class CachedSegment {
         @SuppressWarnings("unchecked") // The array is private.
         private final @Nullable Entry<T>[] heads = (Entry<T>[]) new Entry<?>[rowGroupCount];
 
+        private final boolean isSelective;
+        private long sizeBytes;
+
+        EntryTable(boolean isSelective) {
+            this.isSelective = isSelective;
+        }
+
         @Nullable
         Entry<T> findEntry(int rowGroupIndex, Column column) {
             Entry<T> entry = heads[rowGroupIndex];
@@ -126,15 +144,18 @@ final class CachedSegment {
             synchronized (cache) {
                 if (!isReleased
                         && findEntry(rowGroupIndex, column) == null
-                        && cache.tryAddBytes(CachedSegment.this, entryBytes)) {
+                        && cache.tryAddBytes(tabletId, entryBytes, isSelective)) {
                     heads[rowGroupIndex] = new Entry<>(column.id(), value, entryBytes, heads[rowGroupIndex]);
                     sizeBytes += entryBytes;
                 }
             }
         }
 
-        void clear() {
+        long clearEntries() {
+            long freedBytes = sizeBytes;
+            sizeBytes = 0;
             Arrays.fill(heads, null);
+            return freedBytes;
         }
     }
 }

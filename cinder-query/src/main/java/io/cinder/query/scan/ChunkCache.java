@@ -1,5 +1,8 @@
 package io.cinder.query.scan;
 
+import java.util.SequencedSet;
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.id.TabletId;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
@@ -8,14 +11,17 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// The chunks of recently scanned tablets. A hit saves the read, the checksum and the decoding of a dictionary.
 /// Thread-safe.
 ///
-/// Each scan of a tablet drops the segments that compaction has replaced. Otherwise, whole tablets are evicted.
+/// Each scan of a tablet drops the segments that compaction has replaced. Otherwise, the least recently scanned tablets
+/// lose entries. *Selective* entries, which serve narrow key ranges, go last, so that a full scan cannot evict them.
 final class ChunkCache {
     private final long maxSizeBytes;
 
@@ -23,6 +29,11 @@ final class ChunkCache {
     private final LinkedHashMap<TabletId, List<CachedSegment>> tablets = new LinkedHashMap<>();
 
     private final Set<TabletId> idleTabletIds = new HashSet<>();
+
+    /// The tablets that may have entries of each kind, in the same order.
+    private final SequencedSet<TabletId> selectiveTabletIds = new LinkedHashSet<>();
+
+    private final SequencedSet<TabletId> bulkTabletIds = new LinkedHashSet<>();
     private long sizeBytes;
 
     ChunkCache(long maxSizeBytes) {
@@ -49,32 +60,64 @@ final class ChunkCache {
         List<CachedSegment> current = new ArrayList<>(previous.subList(0, commonCount));
         for (SegmentSelection selection : selections.subList(commonCount, selections.size())) {
             CachedSegment retained = unmatched.remove(selection.segment());
-            current.add(retained == null ? new CachedSegment(this, selection.segment()) : retained);
+            current.add(retained == null ? new CachedSegment(this, tabletId, selection.segment()) : retained);
         }
         releaseSegments(unmatched.values());
         tablets.put(tabletId, current);
         idleTabletIds.remove(tabletId);
+        moveToEnd(selectiveTabletIds, tabletId);
+        moveToEnd(bulkTabletIds, tabletId);
         return current;
     }
 
     /// Evicts the tablets that were not scanned since the previous call.
     synchronized void evictIdleTablets() {
         idleTabletIds.forEach(tabletId -> releaseSegments(removeTablet(tabletId)));
+        selectiveTabletIds.removeAll(idleTabletIds);
+        bulkTabletIds.removeAll(idleTabletIds);
         idleTabletIds.clear();
         idleTabletIds.addAll(tablets.keySet());
     }
 
-    /// Makes room for an entry of `segment`. A tablet does not evict itself, so one that exceeds the cache keeps its
-    /// first chunks.
-    synchronized boolean tryAddBytes(CachedSegment segment, long entryBytes) {
-        while (sizeBytes + entryBytes > maxSizeBytes) {
-            if (tablets.firstEntry().getValue().contains(segment)) {
-                return false;
-            }
-            releaseSegments(tablets.pollFirstEntry().getValue());
+    /// Makes room for an entry. A tablet does not evict its own entries of the same kind, so one that exceeds the cache
+    /// keeps its first ones.
+    synchronized boolean tryAddBytes(TabletId tabletId, long entryBytes, boolean isSelective) {
+        long targetBytes = maxSizeBytes - entryBytes;
+        evictEntries(/* isSelective= */ false, isSelective ? null : tabletId, targetBytes);
+        if (isSelective) {
+            evictEntries(/* isSelective= */ true, tabletId, targetBytes);
         }
+        if (sizeBytes > targetBytes) {
+            return false;
+        }
+        getTabletIds(isSelective).add(tabletId);
         sizeBytes += entryBytes;
         return true;
+    }
+
+    private void evictEntries(boolean isSelective, @Nullable TabletId keptTabletId, long targetBytes) {
+        SequencedSet<TabletId> tabletIds = getTabletIds(isSelective);
+        while (sizeBytes > targetBytes
+                && !tabletIds.isEmpty()
+                && !tabletIds.getFirst().equals(keptTabletId)) {
+            for (CachedSegment segment : requireNonNull(tablets.get(tabletIds.getFirst()))) {
+                sizeBytes -= segment.evictEntries(isSelective);
+                if (sizeBytes <= targetBytes) {
+                    return;
+                }
+            }
+            tabletIds.removeFirst();
+        }
+    }
+
+    private SequencedSet<TabletId> getTabletIds(boolean isSelective) {
+        return isSelective ? selectiveTabletIds : bulkTabletIds;
+    }
+
+    private static void moveToEnd(SequencedSet<TabletId> tabletIds, TabletId tabletId) {
+        if (tabletIds.contains(tabletId)) {
+            tabletIds.addLast(tabletId);
+        }
     }
 
     private List<CachedSegment> removeTablet(TabletId tabletId) {

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 /// decode only their own columns, so the other columns are not even read unless a row passes.
 final class RowGroupReader {
     private static final int BATCH_BLOCK_COUNT = Operator.BATCH_ROW_COUNT / Segment.BLOCK_ROW_COUNT;
+
+    /// Up to this share of a row group, reading its chunks costs several times as much as decoding the rows.
+    private static final double MAX_SELECTIVE_ROW_FRACTION = 0.125;
+
     private static final int[] ALL_ROWS = Vectors.createRange(0, Operator.BATCH_ROW_COUNT);
 
     /// The columns of the scan, and then that of the versions.
@@ -190,7 +194,10 @@ final class RowGroupReader {
         private ColumnChunk readChunk(int columnIndex) {
             ColumnChunk chunk = chunks[columnIndex];
             if (chunk == null) {
-                chunk = rowGroup.segment().readChunk(rowGroup.index(), columns.get(columnIndex), this::addChunkBytes);
+                boolean isSelective = endRow - startRow
+                        <= rowGroup.selection().segment().getRowCount(rowGroup.index()) * MAX_SELECTIVE_ROW_FRACTION;
+                chunk = rowGroup.segment()
+                        .readChunk(rowGroup.index(), columns.get(columnIndex), isSelective, this::addChunkBytes);
                 chunks[columnIndex] = chunk;
             }
             return chunk;

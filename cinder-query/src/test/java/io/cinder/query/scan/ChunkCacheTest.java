@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,23 @@ class ChunkCacheTest {
         scanTablet(3, createSegment());
         assertThat(scanTablet(1, first)).isSameAs(retained);
         assertThat(scanTablet(2, second, createSegment(), createSegment())).isNotSameAs(evicted);
+        assertThat(cache.getSizeBytes()).isBetween(1L, 1000L);
+    }
+
+    @Test
+    void keepsSelectiveChunkWhenFullScansExceedCache() {
+        SegmentSelection third = createSegment();
+        scanTablet(1, first, second, third);
+        CachedSegment segment =
+                cache.openTablet(new TabletId(1), List.of(first, second, third)).getLast();
+        Supplier<ColumnChunk> readKeyRange =
+                () -> segment.readChunk(0, SCHEMA.columns().getFirst(), true, _ -> {});
+        ColumnChunk chunk = readKeyRange.get();
+
+        scanTablet(1, first, second, third);
+        scanTablet(2, createSegment(), createSegment(), createSegment());
+
+        assertThat(readKeyRange.get()).isSameAs(chunk);
         assertThat(cache.getSizeBytes()).isBetween(1L, 1000L);
     }
 
@@ -89,7 +107,7 @@ class ChunkCacheTest {
     /// Reads all segments, and returns the chunk of the first.
     private ColumnChunk scanTablet(int tabletId, SegmentSelection... segments) {
         return cache.openTablet(new TabletId(tabletId), List.of(segments)).stream()
-                .map(segment -> segment.readChunk(0, SCHEMA.columns().getFirst(), _ -> {}))
+                .map(segment -> segment.readChunk(0, SCHEMA.columns().getFirst(), false, _ -> {}))
                 .toList()
                 .getFirst();
     }
