@@ -37,6 +37,11 @@ class FunctionsTest {
             STR_TO_DATE('2027-02-30', '%Y-%m-%d') | NULL
             STR_TO_DATE('2027-02-01 25', '%Y-%m-%d %H') | NULL
             STR_TO_DATE('', '%Y') | NULL
+            STR_TO_DATE('27-01-08', '%Y-%m-%d') | 2027-01-08
+            STR_TO_DATE('0027-01-08', '%Y-%m-%d') | 0027-01-08
+            STR_TO_DATE('8/1/7', '%d/%m/%y') | 2007-01-08
+            STR_TO_DATE('2027 10', '%Y %v') | NULL
+            STR_TO_DATE('2027 10 Monday', '%x %v %W') | 2027-03-08
             """)
     void computesDateFunction(String expression, String expected) {
         assertThat(cluster.queryRows("SELECT " + expression)).containsExactly(expected);
@@ -80,6 +85,19 @@ class FunctionsTest {
                 .containsExactly("5|1|2.0|4.0");
         assertThat(cluster.queryRows("SELECT NDV(id), PERCENTILE_APPROX(id, 0.5) FROM t WHERE id < 0"))
                 .containsExactly("0|NULL");
+    }
+
+    @Test
+    void estimatesZeroForCorrelatedSubqueryWithoutRows() {
+        loadTable(3);
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT (SELECT NDV(x.id) FROM t x WHERE x.id = t.id + 2), (SELECT NDV(x.id) FILTER (WHERE x.id > 1) FROM t x WHERE x.id > t.id) FROM t ORDER BY id"))
+                .containsExactly("1|1", "0|1", "0|0");
+        assertThat(
+                        cluster.queryRows(
+                                "WITH w AS (SELECT NDV(a.id) n FROM t a JOIN t b ON a.id <= b.id GROUP BY b.id HAVING NDV(a.id) > 1 ORDER BY NDV(a.id) LIMIT 1) SELECT n FROM w"))
+                .containsExactly("2");
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Values;
 import java.lang.foreign.MemorySegment;
 import org.apache.datasketches.tdigest.TDigestDouble;
@@ -21,7 +23,12 @@ final class PercentileSketch implements Sketch {
 
     @Override
     public void addValue(ColumnVector values, int row) {
-        digest.update(Values.decodeDouble(((LongVector) values).getValues()[row]));
+        double value = Values.decodeDouble(((LongVector) values).getValues()[row]);
+        if (!Double.isFinite(value)) {
+            throw new CinderException(
+                    ErrorCode.NUMERIC_OVERFLOW, "PERCENTILE_APPROX requires finite values, but value=" + value);
+        }
+        digest.update(value);
     }
 
     @Override

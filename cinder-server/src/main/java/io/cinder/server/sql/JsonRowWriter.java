@@ -11,8 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /// Writes the rows of a query as JSON arrays that commas separate. Only strings that need escaping pass through
-/// Jackson,
-/// whose checks per value cost more than the copy. Not thread-safe.
+/// Jackson, whose checks per value cost more than the copy. Not thread-safe.
 final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
     private static final JsonFactory JSON = new JsonFactoryBuilder()
             .rootValueSeparator("")
@@ -59,9 +58,19 @@ final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
             return;
         }
         switch (column.getKind()) {
-            case BOOLEAN, TINYINT, SMALLINT, INT, BIGINT, FLOAT, DOUBLE -> column.appendValue(index, buffer);
+            case BOOLEAN, TINYINT, SMALLINT, INT, BIGINT -> column.appendValue(index, buffer);
+            case FLOAT, DOUBLE -> writeFloatingPoint(column, index);
             case DECIMAL, DATE, DATETIME -> writeQuoted(column, index);
             case CHAR, VARCHAR, STRING -> writeString(column, index);
+        }
+    }
+
+    /// JSON has no number for `NaN` and `Infinity`, which are the only values that do not end with a digit.
+    private void writeFloatingPoint(ColumnText column, int index) {
+        if (Character.isDigit(column.getBytes()[column.getOffset(index) + column.getLength(index) - 1])) {
+            column.appendValue(index, buffer);
+        } else {
+            writeQuoted(column, index);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cinder.server.sql;
 
+import static io.cinder.core.schema.Values.MICROS_PER_SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
@@ -14,7 +15,7 @@ final class LongFormatter {
     static final int MAX_LENGTH = 32;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long MICROS_PER_SECOND = 1_000_000;
+
     private static final long SECONDS_PER_DAY = 86_400;
     private static final long ZEROS = (long) WORDS.get("00000000".getBytes(UTF_8), 0);
     private static final long MIDNIGHT = (long) WORDS.get("00:00:00".getBytes(UTF_8), 0);

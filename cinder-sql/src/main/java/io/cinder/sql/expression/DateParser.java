@@ -9,6 +9,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
@@ -40,7 +41,8 @@ final class DateParser implements ScalarFunction.Body {
             format = row.getString(1);
         }
         try {
-            LocalDateTime time = resolveFields(parser.parse(row.getString(0).stripLeading(), new ParsePosition(0)));
+            String text = row.getString(0).stripLeading();
+            LocalDateTime time = addCentury(resolveFields(parser.parse(text, new ParsePosition(0))), text);
             return time.getYear() < 0 || time.getYear() > Casts.MAX_YEAR ? null : time;
         } catch (DateTimeException mismatch) {
             return null;
@@ -54,7 +56,18 @@ final class DateParser implements ScalarFunction.Body {
                 .withResolverStyle(ResolverStyle.STRICT);
     }
 
+    /// As in MySQL, a year that is written with at most two digits is from 1970 to 2069.
+    private static LocalDateTime addCentury(LocalDateTime time, String text) {
+        int year = time.getYear();
+        return year < 0 || year >= 100 || text.contains("%04d".formatted(year))
+                ? time
+                : time.plusYears(year < 70 ? 2000 : 1900);
+    }
+
     private static LocalDateTime resolveFields(TemporalAccessor fields) {
+        if (fields.isSupported(IsoFields.WEEK_OF_WEEK_BASED_YEAR) && !fields.isSupported(ChronoField.EPOCH_DAY)) {
+            throw new DateTimeException("A week needs a week-based year and a day of the week");
+        }
         LocalDate date = Objects.requireNonNullElseGet(
                 fields.query(TemporalQueries.localDate()),
                 () -> LocalDate.of(

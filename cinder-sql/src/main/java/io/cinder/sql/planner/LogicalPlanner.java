@@ -1,5 +1,7 @@
 package io.cinder.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -89,7 +91,8 @@ public final class LogicalPlanner {
             List<SourceTable> tables,
             BiConsumer<String, String> checkAccess) {
         try {
-            SqlNode statement = SqlParser.create(query.text(), PARSER_CONFIG).parseQuery();
+            SqlNode statement = requireNonNull(
+                    SqlParser.create(query.text(), PARSER_CONFIG).parseQuery().accept(new EstimateDefaults()));
             CalciteCatalogReader catalog = createCatalogReader(database, tables);
             return planStatement(
                     statement, catalog, new QueryValidator(catalog, VALIDATOR_CONFIG, database, checkAccess));

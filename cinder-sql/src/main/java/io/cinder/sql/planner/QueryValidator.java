@@ -138,9 +138,13 @@ final class QueryValidator extends SqlValidatorImpl {
                         || condition.getKind() == SqlKind.OTHER_FUNCTION)) {
             return condition;
         }
-        var name = new SqlIdentifier(QueryNormalizer.CONDITION, condition.getParserPosition());
+        return createCall(QueryNormalizer.CONDITION, condition);
+    }
+
+    static SqlCall createCall(String function, SqlNode... operands) {
+        var name = new SqlIdentifier(function, operands[0].getParserPosition());
         return new SqlUnresolvedFunction(name, null, null, null, null, SqlFunctionCategory.USER_DEFINED_FUNCTION)
-                .createCall(condition.getParserPosition(), condition);
+                .createCall(name.getParserPosition(), operands);
     }
 
     /// Adds the table name to each column within an aggregate.

@@ -100,6 +100,16 @@ class InsertTest {
     }
 
     @Test
+    void returnsNonFiniteValuesAsJsonStrings() {
+        executeSql("CREATE TABLE readings (id INT, reading DOUBLE)");
+        executeSql("INSERT INTO readings VALUES (1, 1.5), (2, '-Infinity'), (3, 'NaN')");
+        assertThat(executeSql("SELECT reading FROM readings ORDER BY id"))
+                .contains("[[1.5],[\"-Infinity\"],[\"NaN\"]]");
+        assertThat(executeSql("SELECT PERCENTILE_APPROX(reading, 0) FROM readings"))
+                .contains("NUMERIC_OVERFLOW");
+    }
+
+    @Test
     void recognizesRetryOfQueryInAnyRowOrder() {
         String insert =
                 "INSERT INTO sales WITH LABEL copy SELECT * FROM (SELECT 1, 2.5, 'a' UNION SELECT 2, NULL, '%s') r ORDER BY 1 %s";
