@@ -32,6 +32,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private final Scheduler scheduler;
     private final int processorCount;
+    private final ContentionBackoff backoff = new ContentionBackoff();
     private final Map<WorkClass, ExecutorService> pools = new EnumMap<>(WorkClass.class);
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
@@ -45,10 +46,13 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
+        if (workClass == WorkClass.LOAD || workClass == WorkClass.QUERY) {
+            backoff.recordClientWork();
+        }
         CompletableFuture<T> result = new CompletableFuture<>();
         requireNonNull(pools.get(workClass)).execute(() -> {
             try {
-                T value = task.call();
+                T value = workClass == WorkClass.BULK ? backoff.runBulkTask(task) : task.call();
                 scheduler.execute(() -> result.complete(value));
             } catch (Exception failure) {
                 scheduler.execute(() -> result.completeExceptionally(failure));
