@@ -77,6 +77,21 @@ class ScanFaultTest {
     }
 
     @Test
+    void keepsIdleScanOpenOnlyWhileItsCallerLives() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        cluster.engine
+                .executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(null))
+                .readBatch();
+        cluster.simulation.runFor(Duration.ofMinutes(10));
+        assertThat(cluster.tables.getOpenSnapshotCount()).isEqualTo(4);
+        cluster.processes.getFirst().kill();
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.tables.getOpenSnapshotCount())
+                .as("the snapshot of the killed node itself")
+                .isEqualTo(1);
+    }
+
+    @Test
     void returnsEachRowOnceWhenNodeStopsAfterAnyPage() {
         for (int frameCount = 1; frameCount < 24; frameCount++) {
             for (Consumer<SimulatedProcess> fault :

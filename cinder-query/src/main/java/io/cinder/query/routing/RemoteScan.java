@@ -3,6 +3,7 @@ package io.cinder.query.routing;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.query.scan.ScanRequest;
@@ -33,6 +34,7 @@ final class RemoteScan {
     private @Nullable Request<Page> nextRequest;
 
     private int nextPageBytes;
+    private Cancellable renewalTimer = () -> {};
     private boolean isClosed;
 
     RemoteScan(ScanRouter router, Scheduler scheduler, NodeId nodeId, ScanRequest.Start start, int maxPageBytes) {
@@ -83,6 +85,7 @@ final class RemoteScan {
         nextRequest = page.last()
                 ? null
                 : new ScanRequest.Continue(start.scanId(), page.executionId(), page.pageIndex() + 1, nextPageBytes);
+        scheduleRenewal();
     }
 
     List<ByteBuffer> takeBatches() {
@@ -95,7 +98,18 @@ final class RemoteScan {
     void close() {
         isClosed = true;
         batches.clear();
-        router.closeScan(nodeId, start.scanId());
+        renewalTimer.cancel();
+        router.sendMessage(nodeId, new ScanRequest.Close(start.scanId()));
+    }
+
+    private void scheduleRenewal() {
+        renewalTimer.cancel();
+        if (!isClosed && !isComplete()) {
+            renewalTimer = scheduler.schedule(RESEND_INTERVAL, () -> {
+                router.sendMessage(nodeId, new ScanRequest.Renew(start.scanId()));
+                scheduleRenewal();
+            });
+        }
     }
 
     private boolean shouldResend(long sentNanos) {

@@ -74,8 +74,8 @@ public final class ScanRouter {
                         new CinderException(ErrorCode.UNREACHABLE, "Unknown nodeId=" + nodeId)));
     }
 
-    void closeScan(NodeId nodeId, long scanId) {
-        findNode.apply(nodeId).ifPresent(node -> rpc.send(node.address(), new ScanRequest.Close(scanId)));
+    void sendMessage(NodeId nodeId, ScanRequest message) {
+        findNode.apply(nodeId).ifPresent(node -> rpc.send(node.address(), message));
     }
 
     int getClusterEpoch() {

@@ -1,6 +1,5 @@
 package io.cinder.query.scan;
 
-import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.TabletId;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,9 @@ import java.util.List;
 
 /// A request for one page of a fragment's result.
 public sealed interface ScanRequest extends Message {
+    /// A scan closes after this long without a request, so a dead caller pins no files and no memory.
+    Duration LEASE_TIME = Duration.ofSeconds(30);
+
     @Override
     default TrafficClass getTrafficClass() {
         return TrafficClass.DATA;
@@ -40,6 +43,10 @@ public sealed interface ScanRequest extends Message {
     /// Releases a scan before its last page.
     @TypeId(452)
     record Close(long scanId) implements ScanRequest {}
+
+    /// Keeps a scan open while its caller needs no page.
+    @TypeId(453)
+    record Renew(long scanId) implements ScanRequest {}
 
     /// @param executionId differs if a duplicate of [Start] ran the scan again, whose pages may hold other rows
     /// @param batches in the form of [BatchCodec]

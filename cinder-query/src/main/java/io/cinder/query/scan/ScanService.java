@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.scan.ScanRequest.Page;
@@ -21,7 +22,7 @@ public final class ScanService {
     /// A tablet leaves the cache after one to two intervals without a scan. Dashboards refresh more often.
     private static final Duration CACHE_EVICTION_INTERVAL = Duration.ofMinutes(2);
 
-    private record OpenScan(ScanExecution execution, Cancellable expiry) {}
+    private record OpenScan(ScanExecution execution, long deadlineNanos, Cancellable expiry) {}
 
     private final Environment environment;
     private final int clusterEpoch;
@@ -68,6 +69,7 @@ public final class ScanService {
         rpc.registerHandler(ScanRequest.Start.class, this::startScan);
         rpc.registerHandler(ScanRequest.Continue.class, this::continueScan);
         rpc.registerReceiver(ScanRequest.Close.class, (_, message) -> closeScan(message.scanId()));
+        rpc.registerReceiver(ScanRequest.Renew.class, (_, message) -> renewLease(message.scanId()));
     }
 
     private CompletableFuture<Page> startScan(ScanRequest.Start request) {
@@ -79,6 +81,7 @@ public final class ScanService {
         }
         OpenScan existing = scans.get(request.scanId());
         if (existing != null) {
+            renewLease(request.scanId());
             return existing.execution().getPage(0, request.maxPageBytes());
         }
         if (scans.size() >= config.maxScanCount()) {
@@ -87,11 +90,10 @@ public final class ScanService {
                     "The node already runs maxScanCount=%d scans".formatted(config.maxScanCount())));
         }
         var execution = new ScanExecution(environment, workers, request, memoryPool.openAccount());
-        scans.put(
+        startLease(
                 request.scanId(),
-                new OpenScan(
-                        execution,
-                        environment.scheduler().schedule(request.timeout(), () -> closeScan(request.scanId()))));
+                execution,
+                environment.scheduler().getNanoTime() + request.timeout().toNanos());
         openScanCount.inc();
         return closeAfterLastPage(request.scanId(), execution.start(replicas, cache));
     }
@@ -103,6 +105,7 @@ public final class ScanService {
                     ErrorCode.UNREACHABLE,
                     "scanId=%d has expired, or its node has restarted".formatted(request.scanId())));
         }
+        renewLease(request.scanId());
         return closeAfterLastPage(
                 request.scanId(), scan.execution().getPage(request.pageIndex(), request.maxPageBytes()));
     }
@@ -115,6 +118,21 @@ public final class ScanService {
             }
             return page;
         });
+    }
+
+    private void renewLease(long scanId) {
+        OpenScan scan = scans.get(scanId);
+        if (scan != null) {
+            scan.expiry().cancel();
+            startLease(scanId, scan.execution(), scan.deadlineNanos());
+        }
+    }
+
+    private void startLease(long scanId, ScanExecution execution, long deadlineNanos) {
+        Scheduler scheduler = environment.scheduler();
+        Duration delay = Duration.ofNanos(
+                Math.clamp(deadlineNanos - scheduler.getNanoTime(), 0, ScanRequest.LEASE_TIME.toNanos()));
+        scans.put(scanId, new OpenScan(execution, deadlineNanos, scheduler.schedule(delay, () -> closeScan(scanId))));
     }
 
     private void closeScan(long scanId) {
