@@ -89,8 +89,9 @@ final class JvmOptions {
                 "-Xmx" + heapMebibytes + "m", "-Xms" + Math.min(heapMebibytes / 2, MAX_INITIAL_HEAP_MEBIBYTES) + "m"));
         // In a virtual machine, the first use of a page is slow enough to multiply the length of a collection pause.
         flags.add("-XX:+AlwaysPreTouch");
-// Growth touches pages within a pause, and cannot make collections rarer, because the young generation is fixed.
-flags.add("-XX:GCTimeRatio=1");
+        // Growth touches pages within a pause, and cannot make collections rarer, because the young generation is
+        // fixed.
+        flags.add("-XX:GCTimeRatio=1");
         // An array of half a region or more bypasses the young generation, and load buffers have megabytes.
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);

@@ -10,6 +10,6 @@ public enum WorkClass {
     QUERY,
     /// Compaction, repair, scrub and checkpoints.
     BACKGROUND,
-    /// All work of file loads, blocking reads included. It has a low priority.
+    /// All work of file loads, blocking reads included. It has the lowest priority.
     BULK
 }

@@ -30,6 +30,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     /// A tenth of the normal scheduling weight. Less would delay safepoints, which wait for preempted threads.
     private static final int BULK_NICE_INCREMENT = 10;
 
+    /// A third of the normal weight. On a saturated machine, the event loop and pushes then keep up with many scans.
+    private static final int SCAN_NICE_INCREMENT = 5;
+
     private final Scheduler scheduler;
     private final int processorCount;
     private final ContentionBackoff backoff = new ContentionBackoff();
@@ -98,11 +101,16 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     private static ThreadFactory createThreadFactory(WorkClass workClass) {
         String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
-        if (workClass != WorkClass.BULK) {
+        int niceIncrement = switch (workClass) {
+            case LOG_IO, LOAD -> 0;
+            case QUERY, BACKGROUND -> SCAN_NICE_INCREMENT;
+            case BULK -> BULK_NICE_INCREMENT;
+        };
+        if (niceIncrement == 0) {
             return threads;
         }
         return worker -> threads.newThread(() -> {
-            ThreadPriority.increaseNiceValue(BULK_NICE_INCREMENT);
+            ThreadPriority.increaseNiceValue(niceIncrement);
             worker.run();
         });
     }
