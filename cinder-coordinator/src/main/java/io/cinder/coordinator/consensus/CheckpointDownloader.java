@@ -30,6 +30,9 @@ final class CheckpointDownloader {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownloader.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
+    /// The writeback of gigabytes at once would delay every other sync on the disk by seconds.
+    private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
     private record MissingRange(String fileName, long offset, long fileSizeBytes) {}
 
     private final MemberContext context;
@@ -154,6 +157,9 @@ final class CheckpointDownloader {
         private MissingRange writeChunk(MissingRange range, ByteBuffer bytes) throws IOException {
             try (DiskFile file = disk.openFile(getPath(range.fileName()))) {
                 file.writeFully(range.offset(), bytes);
+                if (file.getSizeBytes() / SYNC_INTERVAL_BYTES > range.offset() / SYNC_INTERVAL_BYTES) {
+                    file.sync();
+                }
                 return new MissingRange(range.fileName(), file.getSizeBytes(), range.fileSizeBytes());
             }
         }

@@ -32,6 +32,9 @@ final class RocksDbOptions implements AutoCloseable {
     /// One flush and three compactions, so that a long compaction of one keyspace does not stall the writes of another.
     private static final int MAX_BACKGROUND_JOBS = 4;
 
+    /// Spreads the writeback of a new file, for which a sync of the Raft log would otherwise wait.
+    private static final long WRITEBACK_INTERVAL_BYTES = 1 << 20;
+
     private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
     private final Filter labelFilter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final DBOptions databaseOptions = new DBOptions()
@@ -41,6 +44,7 @@ final class RocksDbOptions implements AutoCloseable {
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxOpenFiles(MAX_OPEN_FILES)
             .setMaxBackgroundJobs(MAX_BACKGROUND_JOBS)
+            .setBytesPerSync(WRITEBACK_INTERVAL_BYTES)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setStatsDumpPeriodSec(0);
     private final List<ColumnFamilyDescriptor> columnFamilies = Arrays.stream(KeyValueStore.Keyspace.values())
