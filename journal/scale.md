@@ -1,9 +1,11 @@
 # Scale
 
-All runs shared one virtual machine (32 vCPUs of an AMD EPYC, 62 GB, one disk with at most 18 GB free) with other load
-tests, each pinned to its own cores. Every figure is one run. Tail latencies are noisy: one unchanged cluster gave a
+Unless a section says otherwise, runs shared one virtual machine (32 vCPUs of an AMD EPYC, 62 GB, one disk with at most 18 GB free)
+with other load tests, each pinned to its own cores. Every figure is one run.
+Tail latencies are noisy: one unchanged cluster gave a
 commit p99 of 51 ms, and of 152 ms under a minute later. Coordinators are always real processes. Nodes are simulated
-(real sockets and protocol, no storage) in the first two sections, and real processes in the others.
+(real sockets and protocol, no storage) in the first three sections, and real processes in the others. Simulated nodes
+log a begin and a commit per load, although a short push now logs one command.
 
 ## 1,000 simulated nodes and a million replicas
 
@@ -73,7 +75,7 @@ is 25% applying entries, 23% socket writes, 15% handling requests and 7% periodi
 Tasks over 12 ms, traced with 100,000 replicas, were mostly fsyncs on the shared disk (up to 35 ms), young collections
 (up to 28 ms) and RocksDB checkpoints (38-50 ms).
 
-## Labels: 10 million, not 100 million
+## Labels: 10 million, through Raft
 
 Three simulated nodes committed 10 million labels in 20 minutes, about 8,400 a second, with no election. This used a
 build before the changes above, a 1 GB heap and a real disk. The leader's event loop was idle for 36% of the time, and in
@@ -92,7 +94,33 @@ reopened the data, and ran beside an empty cluster of the same build:
 
 All 1,003 sampled old labels were still committed; their transaction IDs were lost with the first report, and were not
 compared. The p99 figures show only that noise exceeds any effect. By extrapolation, 100 million need 3.3 hours and 10 GB
-per coordinator, which the disk did not have. Their latency is unknown.
+per coordinator, which the disk did not have.
+
+## Labels: 100 million
+
+On the 8-core development machine, beside builds and other tests. `bench fill-labels` applies encoded begins and commits
+to the real state machine and store, without Raft and without tablets. Real coordinators then start on the result.
+
+With 500 loads per entry, a third of the CPU time went to writing the store. So an entry has 5,000, and each commit follows
+its begin. The fill took 68 minutes: 21 s per million at first, and 33 to 46 s at the end, when 40% of the CPU time was
+lookups, mostly in cached filters. The store has 9.5 GB. Filters and the 256 MB cache needed no change.
+
+| Run | Load p99, ms: none / 100 million | Failover, ms | Restart under load, s | Saturation, loads/s |
+|---|---|---|---|---|
+| 0: no CPU priority, load average near 30 | - / 5,572 | - / 5,108 | - / 141, empty disk | - / 3,452 |
+| 1 | 11.6 / 16.7 | 768 / 743 | 4.8 / 9.7 | 8,207 / 6,507 |
+| 2 | 25.7 / 28.9 | 2,948 / 1,079 | 9.4 / 80, empty disk | 9,172 / 5,036 |
+| 3 | 11.4 / 14.9 | 2,075 / 820 | 8.0 / 14.3 | 8,141 / 6,102 |
+
+In every run, all 10,028 sampled old labels returned their original transaction.
+
+In run 0 the leader used only 0.12 cores, and 19 GB of downloads had just reached the same disk. I took it to be waiting
+for fsync. Downloads now sync every 4 MiB, and RocksDB starts writeback every MiB. Load p99 during a download fell from
+11.7 s to 469 ms, but later runs also had CPU priority, so the gain of the change by itself is unknown. An empty cluster
+without priority was slow too: p99 1.3 s, failover 4.2 s. The failovers of 2.9 and 2.1 s are not explained. The leader
+was killed within 30 s of the start, so slow tasks of the log replay may still have extended the election timeout.
+
+One fault remains: after a recovery, the only voter committed nothing for the 46 s in which both learners downloaded.
 
 ## Replicas and maintenance, with real nodes
 
@@ -100,7 +128,10 @@ per coordinator, which the disk did not have. Their latency is unknown.
 
 - In `many-replicas`, the empty cluster's p99 (199 ms) was above the full one's (44 ms), so the baseline was disturbed and
   the ratio says little.
-- A rolling restart raised push p99 from 26 ms to 1.4 s. The cause was not investigated.
+- A rolling restart raised push p99 from 26 ms to 1.4 s. A log of each slow push showed that all those over 0.5 s were the
+  first ones on a restarted node. They waited about 0.6 s for the classes of HTTP and JSON, and 0.5 s for those of the push.
+  With the password change below, p99 was 651 ms and the maximum 1,333 ms. Loading the classes before the ports open gave
+  268 and 732 ms. Both runs had 4 cores of the development machine. Lambdas are still linked at their first use.
 
 ## The user's day, with real nodes
 
@@ -118,13 +149,42 @@ Every run saturated its cores, and query p99 was the 2 s timeout. The verifier's
 measured traffic. A profile of 12 of 80 nodes was flat: half of the time on the event loop, and no method above 5%. Each
 push reaches up to 96 JVMs that have no optimizing compiler. Recovery from one fault took up to about a minute.
 
-**240 nodes did not fit.** They started in 75 s on 16 cores, and idled at 23 GB and about 3 cores. Under load, the
-machine used 57 GB beside the data, and the run was stopped with 1 GB left. It found three more problems, none fixed:
+240 nodes did not fit: under load, the machine used 57 GB beside the data.
 
-- A node with a 128 MB heap exited with `OutOfMemoryError` while it coordinated the query for the largest store.
-- A node's first HTTP request took 2 s with 30 running in parallel, probably for PBKDF2 without the optimizing compiler.
-  The benchmark reads metrics from one node at a time, and spent three minutes on its first pass.
-- The class archive is not created if the class path contains a directory. Only the nodes' logs say so.
+### Twenty minutes
+
+These runs had the machine alone, with 24 GB of disk. Log-uniform sizes from 50 KB to 2.5 MB have a mean of 626 KB, which
+matches 0.85 GB/s divided by 20. That gives 50 GB of input and 28 GB stored, so some nodes kept their data on tmpfs.
+
+| Nodes, heap | Result | Cause | Change |
+|---|---|---|---|
+| 240, 192 MB | A node that coordinated queries ran out of heap after 3 min | Scan pages were not reserved | Reserved first; `--query-nodes` |
+| 240, 96 MB | Two nodes ran out of heap during the file load | Not investigated | 128 MB |
+| 200, 128 MB | 150 s, 5 faults: push p50 143 ms, p99 1,847 ms, worst window 2,848 ms; no wrong answer | The first 20 s | |
+| 200, 128 MB | A node ran out of heap after 2 min | Another had 123 MB live, nearly all primitive arrays: probably pooled mergers | Soft references, newest first |
+| 200, 128 MB | Stopped after 3 min | The benchmark's own JVM stalled for 3.8 s, with the CPU share of one node | Nodes kept off 4 cores |
+| 240, 128 MB | Stopped after 7 min, with 1.5 GB of memory left | tmpfs reported more free space, so it got nearly all hot replicas. Query CPU rose from 3 to 10 cores | Equal free space; selective cache entries |
+| 200, 128 MB | 22 min of faults, then a full disk | See below | |
+| 96, 320 MB | 10 min, 26 faults: push p50 104 ms, p99 599 ms, worst window 1,742 ms; 283 of 12,008 queries failed or timed out; no wrong answer | | |
+
+**The full run** had 22 faults. Its history has no violation, with 22,598 commits and 14,031 reads. But the disk filled after
+minute 20, the Kafka broker halted the benchmark's JVM, and the report was lost, with 4 of the 12 final reads and the
+final check of the sales table. The nodes' own histograms, which include the warm-up and the full disk but no client
+retry, have 94.8% of 89,217 pushes within 1.02 s, 98.4% within 2.05 s and 99.0% within 4.1 s. So p99 missed its target,
+and the fault windows are unknown. Up to 7% of the CPU time was stolen by the host.
+
+- **Memory.** A node has 33 to 48 MB live, but the serial collector grows the heap to its maximum, whatever the free
+  ratios say. Beside the heap are 25 MB of private archive pages, and about 40 MB of code, metadata and native memory. With a
+  16 MB young generation, 1 MB log files and native heap trimming, a node takes 67 MB idle, and 145 to 200 MB under load.
+- **The first request** took 2 s in PBKDF2. A password that matches the MySQL verifier now skips it.
+- **The CPU is always saturated.** The verifier's closed-loop clients add up to 40 loads and 45 queries a second, and a
+  query reached 115 nodes on average. Event loops take 13 to 15 cores, with a flat profile.
+- **The chunk cache has a cliff.** Once a tablet exceeds it, a selective query rebuilds run indexes (36% of scan time) and
+  decodes whole dictionaries (34%). Protecting selective entries from full scans delayed that from minute 5 to minute 8,
+  when they alone exceeded the 16 MB. Queries then took 14 cores. Decoding only the needed dictionary entries was not tried.
+- **Files doubled** on replicas after a query node was killed, and shrank about 5 minutes later: its open scans pinned them
+  until the query timeout. Scans now have a 30 s lease, which these runs lacked.
+- **Merges and the disk reserve** now follow the heap. With 4 GB reserved, file loads would have stopped at 8 GB free.
 
 ## Questions that need several machines
 
@@ -135,3 +195,27 @@ On one machine, all nodes share the same cores, page cache and loopback interfac
 2. Do the promises hold when hosts are partitioned, and when they lose the writes that they have not synced?
 3. Does the 600 ms election timeout hold with real network delay, and with a disk per coordinator?
 4. How long does rebuilding a rack take when the network limits it, and what does it cost the pushes?
+
+### Answers
+
+Three coordinators and 12 real nodes each had a virtual machine with 2 cores, and four clients had 4 cores each. The
+round trip was about 2 ms. Traffic went through tunnels that use the machines' own cores, so a real network is cheaper.
+
+| Pushes, closed loop, 20 s | Four clusters of 3, MB/s | One cluster of 12, MB/s | Share of linear |
+|---|---|---|---|
+| 1 MB | 515, 531 | 477, 496 | 93% |
+| 1 to 50 MB | 581, 591 | 577, 587 | 99% |
+
+`cinder verify --url` then recorded 225 s, beside a checked benchmark of 67 pushes a second. Power loss dropped unsynced writes.
+
+| Fault | Longest time without a commit |
+|---|---|
+| Each coordinator partitioned for 6 s | 0.9 s, 0.7 s, under 0.5 s |
+| A node partitioned for 13 s; another in one direction | Under 0.5 s |
+| The cluster split in halves for 8 s | 8.4 s: neither half had a majority of every tablet |
+| Power loss on a node | Under 0.5 s |
+| Power loss on each coordinator | 0.9 s once, else under 0.5 s |
+| Power loss on all 15 machines, twice | 9.9 and 10.1 s, of which 2 s were before the restart |
+
+The history, with 10,414 commits and 11,660 reads, has no violation, and the benchmark's 14,743 loads gave no wrong
+answer. No other pause reached 0.5 s, so no timeout expired without a fault. Question 4 is open.
