@@ -31,6 +31,7 @@ public final class ScanRouter {
 
     private final Counter requestCount;
     private final HedgeBudget hedgeBudget;
+    private final SlowStart slowStart = new SlowStart();
     private final Map<NodeId, Long> avoidedUntilNanos = new HashMap<>();
 
     /// @param findNode such as [MetadataClient#findCachedNode]
@@ -62,6 +63,7 @@ public final class ScanRouter {
             PlanNode fragment, List<ScanTarget> targets, Duration timeout, MemoryAccount memory) {
         var scan = new DistributedScan(this, environment, config, memory.openChild(), fragment, timeout);
         hedgeBudget.recordScan(environment.scheduler().getNanoTime());
+        slowStart.recordScan(environment.scheduler().getNanoTime());
         scan.start(targets);
         return scan;
     }
@@ -98,7 +100,11 @@ public final class ScanRouter {
 
     boolean isAvoided(NodeId nodeId) {
         Long untilNanos = avoidedUntilNanos.get(nodeId);
-        return (untilNanos != null && untilNanos - environment.scheduler().getNanoTime() > 0) || !isAlive(nodeId);
+        return (untilNanos != null && untilNanos - environment.scheduler().getNanoTime() > 0)
+                || !isAlive(nodeId)
+                || findNode.apply(nodeId)
+                        .filter(node -> slowStart.isSkipped(node.incarnation()))
+                        .isPresent();
     }
 
     boolean isAlive(NodeId nodeId) {
