@@ -46,3 +46,28 @@ bytes were 57.2 MB against 55.9 MB in the runs above.
 
 Peers merge by themselves above 88 segments. A higher count would give the preferred replica more time, but a paused
 preferred replica would then hold its peers in the range where loaders pace themselves.
+
+## Claims
+
+At saturation, the three replicas together rewrote each row 2.5 to 4.4 times. The code showed two causes. A peer reached
+its own threshold while the first replica's merge, or the fetch of its result, was still running. And a running merge's
+inputs counted toward the threshold, so the next merge started with 16 inputs.
+
+A replica now claims the versions that it merges, and a second merge waits for three quarters of the threshold. The table
+compares 7434ea8 with f52414a in three alternating runs each. Those commits also differ in the first row path changes of
+[segment-codec.md](segment-codec.md) and in some of [push-overhead.md](push-overhead.md), so the last column is the best
+measure of this change.
+
+| Workload | MB per CPU-second | CPU-seconds of the background threads |
+|---|---|---|
+| 960 x 1 MB, 8 cores | 45, 59, 61 to 43, 61, 56 | 4.1, 2.6, 2.5 to 3.2, 2.4, 2.5 |
+| 96 x 10 MB, 8 cores | 42, 66, 68 to 86, 95, 79 | 5.9, 4.6, 4.8 to 2.2, 2.3, 2.9 |
+| 10 MB from 32 clients for 5 s, 32 cores | 26, 31, 34 to 51, 47, 50 | Per GB: 18, 20, 16 to 9, 10, 9 |
+
+At 1 MB few merges had been repeated, so nothing changed. On 32 cores, throughput rose from 606-894 to 1,228-1,259 MB/s.
+
+**What failed.** With claims for every merge, 50 concurrent tiny loads reached the segment limit while peers waited for a
+round trip, and were refused. Merges under 64 KiB are not claimed.
+
+A fetch took two more messages and three worker tasks per peer, so results of up to 512 KiB now travel in the announcement.
+That gain was not measured by itself.

@@ -60,7 +60,32 @@ collections. A node had 600 MB of live objects.
 
 The heap still stays above G1's marking threshold: the two caches take a quarter of it, and six mergers about a sixth.
 Marking therefore runs continuously, and pauses of up to 93 ms remain. The largest CPU cost is that all three replicas
-merge the same pieces, at a third to a half of the bulk threads' time. Merging once and copying the result was not tried.
+merge the same pieces, at a third to a half of the bulk threads' time. The next section removes that.
+
+## Merging once
+
+One replica now merges a tablet, and the others copy its segments. The table compares 7434ea8 with 286c064 on 6 GB, in
+three alternating runs each. The second commit also has a faster row path. In the third pair, the host was contended.
+
+| Figure | Every replica merges | One replica merges |
+|---|---|---|
+| MB/s | 366, 362, 337 | 665, 703, 508 |
+| MB per CPU-second | 49, 49, 48 | 98, 104, 80 |
+| MB/s beside pushes | 280, 265, 141 | 508, 495, 357 |
+| Push p99 beside the load, ms | 80, 79, 197 | 75, 78, 90 |
+| Query p99 beside the load, ms | 101, 177, 275 | 132, 127, 165 |
+
+Both latencies still more than doubled, while the load kept 70% of its speed where 50% is required. So bulk threads now
+pause in proportion to their own time in the run queue while clients are active (3072934).
+
+| Trial | Push p99, ms | Query p99, ms | Share of the speed alone |
+|---|---|---|---|
+| One run each on 8 cores, with other commits between them: no pauses; pauses | 91; 69 (baselines 30; 29) | 145; 175 (72; 29) | 82%; 56% |
+| Three clusters at once on an overloaded host, data on tmpfs: no pauses; pauses | 774, 415; 231, 307, 349 | 996, 533; 454, 465, 474 | 45%; 38-44% |
+| The same with pauses, and G1's marking threshold fixed at 62% | 222, 207, 430 | 345, 291, 645 | 42-44% |
+
+The pauses stay for the gain in push latency. The fixed threshold was not resolved, and is not set. With 1 GB heaps, marking
+still restarts about three times a second, with remark pauses of 15 to 34 ms; a query waits for the slowest of four nodes.
 
 ## 3 TB on 240 nodes: an extrapolation
 

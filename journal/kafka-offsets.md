@@ -78,3 +78,11 @@ Kafka backlogs on the threads of pushes again" removed it.
 
 A drain lasts about 2.5 s, so its p99 is the slowest of about 50 pushes. In the third run, one 22 ms collection pause fell
 within the drain, and that alone exceeds the allowance. Smaller batches and the shared fsync were not investigated.
+
+## A backlog beside pushes
+
+A drain used under five of eight cores, and still raised push p99 by 2.0 to 3.7 times. Two changes were made together
+(286c064): a task pauses for as long as its full batch took while its node receives pushes, and a batch keeps its records'
+origins in one array, so that young collections do not copy 40,000 objects. In three alternating runs against 7434ea8, with
+data on tmpfs, push p99 during a drain went from 53, 36 and 49 ms to 31, 23 and 26 ms. As ratios, that is 3.4, 1.8 and 1.8
+against 2.3, 1.7 and 1.0.

@@ -54,3 +54,36 @@ in the same run, which this change does not affect. Two alternating runs each:
 |---|---|---|
 | 4 MB | 0.89, 0.96 | 0.76, 0.71 |
 | 1 MB | 0.83, 0.66 | 0.67, 0.61 |
+
+## Cache misses
+
+In a cluster profile of 10 MB pushes, the gather took 10% of the load threads and 15% of the merge threads, and the string
+interner 16% of the load threads. The table gives ns of thread CPU per row for 4 MB chunks, best of 8 rounds. Other work
+saturated the machine, and repeats of one build differed by up to 25%, so each row is compared with its own control.
+
+| Change | Stage | Control | Changed | Kept |
+|---|---|---|---|---|
+| Read each column in order before gathering from it, and gather string codes once | Encode | 124 | 97 | Yes |
+| Decode a merge's columns one at a time into one vector, and decode a partly written block again instead of copying it | First merge; second | 127; 250 | 122; 194 | Yes |
+| Both, and count the digits of all radix passes in one loop | Encode; merges | 111; 117, 202 | 84; 101, 166 | Yes |
+| Intern strings without any branch, writing every entry speculatively | Parse | 129 | 159 | No |
+| Look up a whole block first, and insert the misses afterwards | Parse | 140 | 127 | Yes |
+| List misses and non-NULL rows from bit masks, in separate loops | Parse; encode | 143; 83 | 112; 67 | Yes |
+| Skip LZ4 if a 4 KB sample shrinks by under 6% (UUID key; with the preceding row's change) | Merges | 195, 391 | 190, 387 | No |
+
+The wrong guess was that mispredictions limited the interner. The loop without branches made each store's address depend
+on the preceding lookup. A separate test of that pattern cost 1.5 to 1.8 ns per element, against 1.0 to 1.1 with an
+independent address.
+
+The profile is now flat: no method has over 11% of the encoder or 8% of a merge. A chunk is still read five times (copy,
+quote search, hash, index, line count), at an estimated 5 ns per row each. Fusing those passes was not tried.
+
+## Bounding a merge of long strings
+
+A merge used to fail when its buffer passed 24 MiB, and two callers retried with fewer inputs. Repair and large file loads
+had no bound, and the inputs' own dictionaries were not counted. The footer now states the decoded size of the largest row
+group, and one planner divides the inputs beforehand. Strings per row group fell from 8 to 2 MiB after a node with a 128 MB
+heap died with 86 MB of merge buffers.
+
+The first exact split counted each row's string. A test with repeated 1 MB strings then ran out of memory, because every
+two rows became a row group with its own copy. It counts distinct strings now.
