@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.RequestService;
+import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LeaderRelay;
 import io.cinder.coordinator.publish.PollService;
 import io.cinder.coordinator.store.KeyValueStore;
@@ -39,6 +40,7 @@ public final class Coordinator {
     private final Rpc rpc;
     private final KeyValueStore store;
     private final CoordinatorConfig config;
+    private final IsolationMonitor isolationMonitor;
     private final String name;
     private final CoordinatorMetrics metrics;
     private final PollService polls;
@@ -57,6 +59,7 @@ public final class Coordinator {
         this.rpc = rpc;
         this.store = store;
         this.config = config;
+        this.isolationMonitor = new IsolationMonitor(environment.scheduler(), config.taskInterval());
         this.name = name;
         this.metrics = new CoordinatorMetrics(registry);
         this.state = loadState();
@@ -157,8 +160,8 @@ public final class Coordinator {
                 leaderTerm = null;
             }
             if (leader) {
-                leaderTerm =
-                        new LeaderTerm(environment, rpc, config, requireNonNull(log, "start was not called"), state);
+                leaderTerm = new LeaderTerm(
+                        environment, rpc, config, requireNonNull(log, "start was not called"), state, isolationMonitor);
                 leaderTerm.startTasks();
             }
         }

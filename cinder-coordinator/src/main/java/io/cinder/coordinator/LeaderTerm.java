@@ -44,6 +44,7 @@ final class LeaderTerm {
     private final Environment environment;
     private final Rpc rpc;
     private final CoordinatorConfig config;
+    private final ReplicatedLog log;
     private final ClusterState state;
     private final IsolationMonitor isolationMonitor;
     private final CommandBatcher batcher;
@@ -54,12 +55,19 @@ final class LeaderTerm {
     private final TaskAssigner routineTasks;
     private boolean ended;
 
-    LeaderTerm(Environment environment, Rpc rpc, CoordinatorConfig config, ReplicatedLog log, ClusterState state) {
+    LeaderTerm(
+            Environment environment,
+            Rpc rpc,
+            CoordinatorConfig config,
+            ReplicatedLog log,
+            ClusterState state,
+            IsolationMonitor isolationMonitor) {
         this.environment = environment;
         this.rpc = rpc;
         this.config = config;
         this.state = state;
-        this.isolationMonitor = new IsolationMonitor(log);
+        this.isolationMonitor = isolationMonitor;
+        this.log = log;
         this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningTransactions);
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
@@ -76,6 +84,7 @@ final class LeaderTerm {
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
+                isolationMonitor.startTerm(log),
                 state.reaper(),
                 transactionReporter,
                 preparedParts,
@@ -120,7 +129,7 @@ final class LeaderTerm {
 
     Heartbeat.Response recordHeartbeat(Heartbeat heartbeat, @Nullable Address relay) {
         boolean needsAllGaps = heartbeats.recordHeartbeat(heartbeat, batcher.getLogTimeMillis());
-        isolationMonitor.recordHeartbeat(relay, batcher.getLogTimeMillis());
+        isolationMonitor.recordHeartbeat(relay);
         return new Heartbeat.Response(
                 needsAllGaps,
                 Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()));

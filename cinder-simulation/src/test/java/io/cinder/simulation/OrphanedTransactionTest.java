@@ -6,6 +6,11 @@ import io.cinder.core.id.Label;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputDialect;
+import io.cinder.load.pipeline.InputQueue;
+import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushReport;
+import io.cinder.load.push.PushRequest;
 import io.cinder.load.transaction.BeginOutcome;
 import io.cinder.load.transaction.LoadTransaction;
 import io.cinder.load.transaction.TransactionFactory;
@@ -26,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +69,24 @@ class OrphanedTransactionTest {
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(readLabelState(factory, "repeated")).isEqualTo(LabelState.ABORTED);
         assertThat(readLabelState(factory, "slow")).isEqualTo(LabelState.PREPARE);
+    }
+
+    @Test
+    void abortsTwoPhasePushOfDisconnectedClient() {
+        cluster.start();
+        createTable();
+        SimulatedNode.Services services =
+                cluster.getNodes().getFirst().findServices().orElseThrow();
+        InputQueue body = services.pushes().createBody(OptionalLong.empty(), () -> {});
+        body.endInput();
+        var request = new PushRequest(
+                "retail", "sales", new Label("abandoned"), "root", PushOptions.parse(Map.of(), InputDialect.NATIVE));
+
+        PushReport report = simulation.await(services.pushes().prepareRows(request, body, () -> true));
+
+        assertThat(report.outcome().toString()).contains("disconnected");
+        assertThat(readLabelState(services.loader().transactions(), "abandoned"))
+                .isEqualTo(LabelState.ABORTED);
     }
 
     @Test

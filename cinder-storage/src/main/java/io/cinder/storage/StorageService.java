@@ -101,7 +101,7 @@ public final class StorageService {
         });
 
         var staging = new StagingStore(context, storage);
-        pieceMerger = new PieceMerger(context, storage, peers, checkpointer, mergers);
+        pieceMerger = new PieceMerger(context, storage, peers, checkpointer, mergers, this::checkReady);
         registerHandler(StagePieces.class, staging::stagePieces);
         registerHandler(FetchPiece.class, staging::fetchPiece);
     }
@@ -152,15 +152,19 @@ public final class StorageService {
     }
 
     private <R, Q extends Request<R>> void registerHandler(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-        context.rpc()
-                .registerHandler(
-                        type,
-                        request -> ready
-                                ? handler.apply(request)
-                                : CompletableFuture.failedFuture(new CinderException(
-                                        ErrorCode.UNREACHABLE,
-                                        "The storage of nodeId=%s is starting or stopping"
-                                                .formatted(context.incarnation().nodeId()))));
+        context.rpc().registerHandler(type, request -> {
+            checkReady();
+            return handler.apply(request);
+        });
+    }
+
+    private void checkReady() {
+        if (!ready) {
+            throw new CinderException(
+                    ErrorCode.UNREACHABLE,
+                    "The storage of nodeId=%s is starting or stopping"
+                            .formatted(context.incarnation().nodeId()));
+        }
     }
 
     private void startServing() {

@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// The replicated log of one coordinator, on MicroRaft. Confined to the event loop.
 public final class RaftReplicatedLog implements ReplicatedLog {
@@ -68,11 +69,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void transferLeadership(Address successor) {
+    public void transferLeadership(@Nullable Address successor) {
         if (isLeader()) {
             var _ = lifecycle
                     .getMembership()
-                    .transferLeadership(member -> member.address().equals(successor));
+                    .transferLeadership(
+                            member -> successor == null || member.address().equals(successor));
         }
     }
 

@@ -3,6 +3,7 @@ package io.cinder.coordinator.consensus;
 import io.cinder.protocol.transport.Address;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /// One member's handle on the coordinator group. All calls and completions are on the event loop.
 public interface ReplicatedLog {
@@ -15,8 +16,8 @@ public interface ReplicatedLog {
     /// applied every entry committed before the call. Fails with `NOT_LEADER`.
     CompletableFuture<Void> confirmLeadership();
 
-    /// If this member leads, tries to make the voter at `successor` the leader.
-    void transferLeadership(Address successor);
+    /// If this member leads, tries to make the voter at `successor` the leader, or any voter if that is null.
+    void transferLeadership(@Nullable Address successor);
 
     /// Returns the member that leads, as far as this one knows.
     Optional<Address> findLeaderAddress();

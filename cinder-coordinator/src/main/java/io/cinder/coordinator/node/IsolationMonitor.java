@@ -1,37 +1,63 @@
 package io.cinder.coordinator.node;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.transport.Address;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Transfers the leadership to a member that relays heartbeats, when none arrive directly. Confined to the event loop.
+/// Transfers the leadership when the heartbeats of all nodes stop. Confined to the event loop.
 ///
-/// Relays keep pushes and queries going, but file loads also need the leader to call nodes.
+/// Raft replaces only a leader that its peers cannot reach; one that only the nodes cannot reach would stall file
+/// loads, and all requests if no relay reaches it either. The monitor outlives a term, because that coordinator can win
+/// the next election too.
 public final class IsolationMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(IsolationMonitor.class);
-    /// Four heartbeats of every node.
-    private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(2);
+    /// Four heartbeats of every node. A needless transfer costs about 100 ms.
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
+    /// Allows for several failed transfers, and stops the leadership from moving forever if all nodes are down.
+    private static final Duration MAX_HEARTBEAT_AGE = Duration.ofSeconds(20);
 
-    private final ReplicatedLog log;
-    private long transferLogTimeMillis = Long.MAX_VALUE;
+    private final Scheduler scheduler;
+    /// Silence is counted in passes, so that a pause of this process does not count.
+    private final long maxSilentPassCount;
 
-    public IsolationMonitor(ReplicatedLog log) {
-        this.log = log;
+    private long transferDeadlineNanos;
+    private long silentPassCount;
+    private @Nullable Address lastRelay;
+
+    public IsolationMonitor(Scheduler scheduler, Duration taskInterval) {
+        this.scheduler = scheduler;
+        this.maxSilentPassCount = Math.ceilDiv(SILENCE_TIMEOUT.toNanos(), taskInterval.toNanos());
+        this.transferDeadlineNanos = scheduler.getNanoTime();
     }
 
     /// @param relay null if the heartbeat came directly from its node
-    public void recordHeartbeat(@Nullable Address relay, long logTimeMillis) {
+    public void recordHeartbeat(@Nullable Address relay) {
+        transferDeadlineNanos = scheduler.getNanoTime() + MAX_HEARTBEAT_AGE.toNanos();
+        lastRelay = relay;
         if (relay == null) {
-            transferLogTimeMillis = Long.MAX_VALUE;
-        } else if (logTimeMillis < transferLogTimeMillis) {
-            transferLogTimeMillis = Math.min(transferLogTimeMillis, logTimeMillis + ISOLATION_TIMEOUT.toMillis());
-        } else {
-            LOG.warn("Transferring the leadership to address={}: no node reaches this coordinator directly", relay);
-            transferLogTimeMillis = Long.MAX_VALUE;
-            log.transferLeadership(relay);
+            silentPassCount = 0;
         }
+    }
+
+    /// Returns the task of a term that starts now.
+    public LeaderTask startTerm(ReplicatedLog log) {
+        silentPassCount = 0;
+        return _ -> {
+            if (++silentPassCount >= maxSilentPassCount && scheduler.getNanoTime() - transferDeadlineNanos < 0) {
+                LOG.warn(
+                        "Transferring the leadership: no heartbeat arrived directly for timeoutMillis={}",
+                        SILENCE_TIMEOUT.toMillis());
+                silentPassCount = 0;
+                log.transferLeadership(lastRelay);
+                lastRelay = null;
+            }
+            return List.of();
+        };
     }
 }

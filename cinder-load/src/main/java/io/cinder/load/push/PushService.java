@@ -11,6 +11,7 @@ import io.cinder.protocol.twophase.TransactionStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,13 +45,16 @@ public final class PushService {
     }
 
     /// Like [#startPush], but leaves its transaction prepared.
-    public CompletableFuture<PushReport> prepareRows(PushRequest request, InputQueue body) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, null).start());
+    ///
+    /// @param isAbandoned whether the client has disconnected; it would never learn the ID, so the push aborts
+    public CompletableFuture<PushReport> prepareRows(
+            PushRequest request, InputQueue body, BooleanSupplier isAbandoned) {
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, null, isAbandoned).start());
     }
 
     /// Like [#startPush], but adds the rows to a two-phase transaction. It fails if `target` is outdated.
     public CompletableFuture<PushReport> appendRows(PushRequest request, InputQueue body, TransactionStatus target) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, target).start());
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, target, () -> false).start());
     }
 
     public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {

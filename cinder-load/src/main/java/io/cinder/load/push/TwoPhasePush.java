@@ -20,6 +20,7 @@ import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.TransactionStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class TwoPhasePush {
     private final Scheduler scheduler;
     private final PushRequest request;
     private final @Nullable TransactionStatus target;
+    private final BooleanSupplier isAbandoned;
     private final LoadPipeline pipeline;
     private final RowTally tally;
     private final PhaseTimer phases;
@@ -43,12 +45,18 @@ final class TwoPhasePush {
     private long inputBytes;
 
     /// @param target the open transaction to add the rows to; null to begin one and prepare it
-    TwoPhasePush(Loader loader, PushRequest request, InputQueue body, @Nullable TransactionStatus target) {
+    TwoPhasePush(
+            Loader loader,
+            PushRequest request,
+            InputQueue body,
+            @Nullable TransactionStatus target,
+            BooleanSupplier isAbandoned) {
         this.loader = loader;
         this.transactions = loader.transactions().getTwoPhaseTransactions();
         this.scheduler = loader.node().environment().scheduler();
         this.request = request;
         this.target = target;
+        this.isAbandoned = isAbandoned;
         this.pipeline =
                 loader.pipelines().createPipeline(body, request.options().input());
         this.tally = new RowTally(request.options().maxFilterRatio());
@@ -113,6 +121,11 @@ final class TwoPhasePush {
     }
 
     private void finishWrite(InputSummary input) {
+        if (isAbandoned.getAsBoolean()) {
+            failPush(new CinderException(ErrorCode.TRANSACTION_ABORTED, "The client disconnected before the prepare"));
+            return;
+        }
+
         // From here on, only the coordinator can say that the write has failed.
         timeoutTimer.cancel();
         phases.markBoundary();

@@ -19,6 +19,7 @@ import io.cinder.server.http.HttpExchange;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -76,7 +77,7 @@ public final class HttpPushes {
                 exchange,
                 request,
                 isTwoPhase,
-                body -> isTwoPhase ? pushes.prepareRows(request, body) : pushes.startPush(request, body),
+                body -> isTwoPhase ? prepareRows(exchange, request, body) : pushes.startPush(request, body),
                 responder);
     }
 
@@ -116,5 +117,11 @@ public final class HttpPushes {
     /// Blocks until the coordinator answers.
     LabelState readLabelState(String databaseName, Label label) {
         return pushes.getLabelState(databaseName, label).join().state();
+    }
+
+    private CompletableFuture<PushReport> prepareRows(HttpExchange exchange, PushRequest request, InputQueue body) {
+        var disconnected = new AtomicBoolean();
+        exchange.addDisconnectListener(() -> disconnected.set(true));
+        return pushes.prepareRows(request, body, disconnected::get);
     }
 }

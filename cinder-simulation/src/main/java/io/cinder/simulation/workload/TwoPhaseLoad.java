@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -117,6 +118,7 @@ final class TwoPhaseLoad {
 
     private CompletableFuture<TransactionId> pushRows(
             @Nullable TransactionId targetId, int fromRowIndex, int toRowIndex) {
+        var disconnected = new AtomicBoolean();
         return callNode(services -> {
                     InputQueue body = services.pushes().createBody(OptionalLong.empty(), () -> {});
                     body.addBytes(
@@ -125,11 +127,12 @@ final class TwoPhaseLoad {
                             () -> {});
                     body.endInput();
                     return targetId == null
-                            ? services.pushes().prepareRows(request, body)
+                            ? services.pushes().prepareRows(request, body, disconnected::get)
                             : getTransactions(services)
                                     .readStatus(Workload.DATABASE, new TransactionSelector.ById(targetId))
                                     .thenCompose(status -> services.pushes().appendRows(request, body, status));
                 })
+                .whenComplete((_, _) -> disconnected.set(true))
                 .thenApply(report -> switch (report.outcome()) {
                     case PushOutcome.Pending _ -> requireNonNull(report.transactionId());
                     case PushOutcome.Failed(CinderException error) -> throw error;

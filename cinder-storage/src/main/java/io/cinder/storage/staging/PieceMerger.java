@@ -48,26 +48,31 @@ public final class PieceMerger {
     private final PeerClient peers;
     private final Checkpointer checkpointer;
     private final MergerPool mergers;
+    private final Runnable readinessCheck;
     private final Cache<TransactionId, JobProgress> jobs = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_REMEMBERED_JOB_COUNT)
             .build();
 
+    /// @param readinessCheck throws until the disk is recovered; a checkpoint before that would delete every file
     public PieceMerger(
             NodeContext context,
             LocalStorage storage,
             PeerClient peers,
             Checkpointer checkpointer,
-            MergerPool mergers) {
+            MergerPool mergers,
+            Runnable readinessCheck) {
         this.context = context;
         this.storage = storage;
         this.peers = peers;
         this.checkpointer = checkpointer;
         this.mergers = mergers;
+        this.readinessCheck = readinessCheck;
     }
 
     /// Completes when the parts of all tablets of `task` are fsynced.
     public CompletableFuture<FileTaskResult> mergeTablets(FileTask.MergeTablets task, BooleanSupplier isCancelled) {
+        readinessCheck.run();
         JobProgress progress = jobs.asMap()
                 .merge(
                         task.transactionId(),
