@@ -68,15 +68,28 @@ class MembershipTest {
         cluster.group.getLeader().process().resume();
         cluster.advanceSeconds(1);
         assertThat(cluster.call(node.createHeartbeat(0)).metadataVersion()).isEqualTo(expectedVersion);
+        assertThat(cluster.group.requestedTransferCount).isZero();
     }
 
     @Test
-    void keepsLeadershipWhenAllNodesAreDown() {
-        ScriptedGroup.Member leader = cluster.group.getLeader();
-        cluster.nodes.forEach(each -> each.silent = true);
-        cluster.advanceSeconds(30);
+    void transfersLeadershipOnlyIfHeartbeatsOfAllNodesStoppedRecently() {
+        node.silent = true;
+        cluster.advanceSeconds(10);
+        assertThat(cluster.group.requestedTransferCount).isZero();
 
-        assertThat(cluster.group.getLeader()).isEqualTo(leader);
+        cluster.nodes.forEach(each -> each.silent = true);
+        cluster.advanceSeconds(3);
+        assertThat(cluster.group.requestedTransferCount).isOne();
+
+        cluster.group.electLeader(0);
+        cluster.advanceSeconds(3);
+        assertThat(cluster.group.requestedTransferCount).isEqualTo(2);
+
+        cluster.group.electLeader(1);
+        cluster.advanceSeconds(30);
+        cluster.group.electLeader(0);
+        cluster.advanceSeconds(3);
+        assertThat(cluster.group.requestedTransferCount).isEqualTo(2);
         assertThat(readStates()).containsOnly(NodeState.DEAD);
     }
 

@@ -54,6 +54,8 @@ final class ScriptedGroup {
     private int leaderIndex;
     private long lastIndex;
 
+    int requestedTransferCount;
+
     ScriptedGroup(Simulation simulation, CoordinatorConfig config) {
         for (int index = 0; index < 3; index++) {
             SimulatedProcess process = simulation.addProcess("coordinator-" + (index + 1));
@@ -135,7 +137,10 @@ final class ScriptedGroup {
 
         @Override
         public void transferLeadership(Address successor) {
-            electLeader(getAddresses().indexOf(successor));
+            requestedTransferCount++;
+            if (successor != null) {
+                electLeader(getAddresses().indexOf(successor));
+            }
         }
 
         @Override

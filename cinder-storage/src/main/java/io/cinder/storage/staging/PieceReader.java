@@ -98,6 +98,11 @@ final class PieceReader {
         }
         NodeIncarnation holder = holders.getFirst();
         return peers.callPeer(holder.nodeId(), new FetchPiece(holder, task.transactionId(), pieceId), FETCH_TIMEOUT)
+                .thenApply(response -> {
+                    // Otherwise a paused holder would be asked first again once the other had failed too.
+                    failingHolders.remove(holder);
+                    return response;
+                })
                 .exceptionallyCompose(thrown -> {
                     CinderException failure = CinderException.from(thrown);
                     failingHolders.add(holder);
