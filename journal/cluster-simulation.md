@@ -84,3 +84,23 @@ The first guess for 23209 was a lost part, because a disk had been wiped. A trac
 of them paused, and the third never pulling it. A fetch of a part that no responsive peer holds waits 20 s for the silent
 one, and such fetches occupied every slot. A fetch now gives up its slot after one second. A directed test fails without
 that change, and the six seeds pass with it. The other seeds of this range have not been run again.
+
+## 100,000 seeds with relays and deferred begins
+
+At commit 59e40d4 they took about 16 minutes on 24 cores: 1,884,041 faults, 14,992,003 labels and 6,290,319 checked reads.
+There was no wrong answer, but 12 seeds failed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 50988, 62414, 76928, and probably 97239 | A restarting node ran a file load's merge before it had recovered its disk. The merge's checkpoint saw no live data, and deleted files with confirmed rows | 021afba: a merge is refused until the storage is ready |
+| 9950, 27690, 38461, 47273, 59901, 89250 | A two-phase push that had timed out ran after its client had finished, and prepared the free label. Nobody would commit or abort it for three days | 021afba: a push whose client has disconnected aborts before the prepare |
+| 93209 | A merge asks the holders that have failed last, but never forgets a failure. Once both had failed, it asked the paused one first, and waited 10 s for every piece | 0c04ac8: an answer clears the failure |
+| 16157 | A fault of the test: a stalled duplicate push outlived the database, and the client rejected the true answer `DATABASE_NOT_FOUND` | None; the seed still fails |
+
+The first kind was reported as a missed deadline, although it had lost data. The sign was corrupt or missing files on a node
+without a bit flip or a lost disk. I first took it for a loss on real nodes too. It was not: they accept file load tasks only
+after recovery, and the simulated ones started their services in another order. Nothing but that order had protected the data.
+
+At 021afba, all 100,000 ran again: 1,884,214 faults, 14,994,194 labels and 6,290,107 checked reads, with no wrong answer. Three
+failed: 16157, 93209, and 79734, whose trace shows the same cause as 93209. The last two pass with the change of 0c04ac8
+applied to that build. The other seeds have not been run with it.

@@ -94,3 +94,44 @@ Also at 6a61669:
   Cinder lacks: `YEARWEEK`, `STR_TO_DATE`, `GROUP_CONCAT`, `APPROX_COUNT_DISTINCT`, `PERCENTILE_APPROX` and `NTILE`.
 - `cinder verify --duration 90s`, with seed 255597396, found no violation in 7 faults, 2,769 commits and 1,591 reads. It
   had no Kafka load.
+
+## Repetition with relays
+
+The nine promises were unchanged, and so were the clients, faults and checks. Seeds 1 to 3 had 240 s of faults, and together
+all 21 kinds. Seed 4 had 200 s of only three faults of the leader. Runs shared a 32-core machine with each other and with the
+simulation. The checker rejected all 13 tampered copies of each record.
+
+| Seed | Commit | Faults | Push requests | Answered reads | Committed pushes, two-phase pushes, file loads | Kafka rows | Safety | Stalled requests |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 59e40d4 | 19 | 2,470 | 3,068 | 1,195; 128; 71 | 9,973 | Passed | 3 |
+| 2 | 59e40d4 | 21 | 2,488 | 3,263 | 1,217; 116; 83 | 10,557 | Passed | 0 |
+| 3 | 59e40d4 | 20 | 2,445 | 3,148 | 1,214; 118; 77 | 10,391 | Passed | 0 |
+| 4 | 59e40d4 | 18 | 2,205 | 3,225 | 1,105; 89; 76 | 7,706 | Passed | 36 |
+| 1 | 021afba | 22 | 2,616 | 3,408 | 1,284; 135; 91 | 10,261 | Passed | 0 |
+| 2 | 021afba | 22 | 2,705 | 3,636 | 1,358; 115; 97 | 10,367 | Passed | 0 |
+| 3 | 021afba | 22 | 2,626 | 3,442 | 1,303; 106; 92 | 10,643 | Passed | 0 |
+| 4 | 021afba | 19 | 2,554 | 3,822 | 1,313; 110; 99 | 8,068 | Passed | 0 |
+
+**Relays had brought back the stall of an unreachable leader.** One fault drops all packets to the leader's internal port,
+so only the connections that the leader opened still work. At 59e40d4, 8 of its 12 injections stalled requests for over
+4.6 s, and three of them for the whole fault. The leader transferred its leadership only when a relayed heartbeat arrived.
+By the code and the timing, a relay works only if the leader happened to open both of its connections to that follower.
+The simulated network has no connections, so it cannot show this. At 021afba a timer starts the transfer again, and the
+slowest request of 13 injections took 2.03 s. That still exceeds "about a second".
+
+Also at 021afba:
+
+| Fault | Slowest request of each injection |
+|---|---|
+| The leader is killed or paused | 0.51 to 0.78 s |
+| The leader reaches its peers, but no node | 0.37 to 0.74 s; it was 1.75 to 2.24 s without relays |
+| The leader and a node are isolated together | Pushes 0.55 to 0.69 s, reads 2.51 to 2.88 s |
+
+Only at 59e40d4:
+
+- The interface program passed all 398 checks, on nodes with 512 MB heaps.
+- `verify --duration 180s` with Kafka and broker restarts, seed 925342876, found no violation in 10 faults, 3,571 commits,
+  2,168 reads and 774 comparisons of offsets.
+
+The gaps under [Not checked](#not-checked) remain. The two-phase client names its transactions by ID and never reuses a label,
+so these runs do not check the redirects for reused labels.
