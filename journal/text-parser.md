@@ -68,6 +68,22 @@ which would be about 1,300 under the prototype's conditions; that is an extrapol
 35% of the profile, numbers 25%, the index 14% and dates 10%. In JSON, the scanner takes half: each member's position
 depends on the previous one, so a structural index is the next thing to try.
 
+## JSON under shallow inlining
+
+With the servers' inlining limits, the loop over predicted members made two or three calls per member. The host's speed
+varied twofold, so the measure is the tokenizer's share of the profile divided by that of the unchanged converters, on
+1 MB bodies of sales JSON, in one or two runs each.
+
+| Variant | Tokenizer / converters | Kept |
+|---|---|---|
+| Start | 1.85, 1.76 | |
+| The four callees inlined by compiler commands | 1.46 | No |
+| No calls for short values, with words for strings | 1.40 | Only without the Vector API |
+| The same, with one 32-byte vector per string | 1.38, 1.19 | Yes |
+
+That is about a fifth of the parser's time. JSON still costs about 1.6 times as much per row as CSV. A structural index
+was not built: it needs about as many instructions per member, and the prototype had gained nothing from one.
+
 ## Files as users save them
 
 About 210 variants of CSV, TSV and JSON samples were pushed to a cluster. Two kinds loaded other rows without an error:

@@ -76,6 +76,29 @@ class JsonTest {
     }
 
     @Test
+    void agreesWithJacksonOnAnyValueOfAPredictedKey() throws IOException {
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 6_000; iteration++) {
+            String value = iteration % 2 == 0
+                    ? RandomText.joinTokens(
+                            random, 5, "0", "7", "1234567", "12345678", ".", ".", "-", "e", "E", "+", "null")
+                    : '"'
+                            + RandomText.joinTokens(
+                                    random, 6, "a", " !#", "fifteen letters", "\u00e9", "\\n", "\"", "\\", "\u001f")
+                            + '"';
+            String input = "[{\"c1\":1,\"c0\":1},{\"c1\":" + value + ",\"c0\":2}]";
+            ParsedInput parsed = parse(PLAN, input);
+            assertThat(parsed.fatalError() == null).as(input).isEqualTo(isValidJson(input));
+            if (parsed.fatalError() == null) {
+                JsonNode expected = MAPPER.readTree(value);
+                assertThat(parsed.getValidRows().getLast())
+                        .as(input)
+                        .containsExactly(2L, expected.isNumber() ? value : expected.textValue());
+            }
+        }
+    }
+
+    @Test
     void acceptsEveryValidDocumentOfJsonTestSuite() throws IOException {
         for (Path file : TestData.listFiles("json-test-suite/test_parsing", ".json")) {
             String document = Files.readString(file);

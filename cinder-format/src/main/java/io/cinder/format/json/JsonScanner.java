@@ -152,7 +152,8 @@ final class JsonScanner {
     }
 
     /// The fast loop. Consumes members while their keys are as predicted and their values are numbers, nulls or strings
-    /// without escapes. Returns the end of the last one, and leaves its prefix in `lastPredicted`.
+    /// without escapes. Returns the end of the last one, and leaves its prefix in `lastPredicted`. Short values
+    /// need no call that the compiler does not inline, so the state of the loop stays in registers.
     private int scanPredictedMembers(int start, MemberPrefix previous) {
         byte[] input = buffer;
         int[] bounds = table.getBounds();
@@ -160,7 +161,9 @@ final class JsonScanner {
         int position = start;
         int fieldCount = 0;
         for (MemberPrefix prefix = previous.successor;
-                prefix != null && prefix.matchesInput(input, position, limit);
+                prefix != null
+                        && prefix.compareHead(input, position) == 0
+                        && prefix.matchesTail(input, position, limit);
                 prefix = prefix.successor) {
             int valueStart = position + prefix.length;
             long word = Words.readWord(input, valueStart);
@@ -168,13 +171,19 @@ final class JsonScanner {
             int memberEnd;
             if ((byte) word == '"') {
                 valueStart++;
-                valueEnd = JsonStrings.findSpecialByte(input, valueStart, limit);
+                valueEnd = valueStart + JsonStrings.countPlainBytes(input, valueStart);
+                if (input[valueEnd] != '"') {
+                    valueEnd = JsonStrings.findSpecialByte(input, valueEnd, limit);
+                }
                 memberEnd = input[valueEnd] == '"' ? valueEnd + 1 : ByteSearch.NOT_FOUND;
             } else if ((int) word == NULL_WORD) {
                 valueEnd = FieldTable.NULL;
                 memberEnd = valueStart + NULL.length;
             } else {
-                valueEnd = ByteSearch.skipNumber(input, valueStart, limit);
+                valueEnd = ShortNumbers.skipFraction(input, ShortNumbers.skipInteger(input, valueStart, word));
+                if (valueEnd == valueStart || (byte) word == '.' || ShortNumbers.mayContinue(input[valueEnd])) {
+                    valueEnd = ByteSearch.skipNumber(input, valueStart, limit);
+                }
                 memberEnd = valueEnd;
             }
             if (Integer.compareUnsigned(memberEnd, limit) >= 0) {
@@ -215,7 +224,10 @@ final class JsonScanner {
         int firstSlot = hashPrefix(start, end);
         int slot = firstSlot;
         for (MemberPrefix cached = cache[slot]; cached != null; cached = cache[++slot]) {
-            if (cached.parent == node && cached.length == end - start && cached.matchesInput(buffer, start, limit)) {
+            if (cached.parent == node
+                    && cached.length == end - start
+                    && cached.compareHead(buffer, start) == 0
+                    && cached.matchesTail(buffer, start, limit)) {
                 return cached;
             }
             if (slot == firstSlot + CACHE_PROBE_COUNT) {

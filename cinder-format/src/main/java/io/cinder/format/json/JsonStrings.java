@@ -1,9 +1,13 @@
 package io.cinder.format.json;
 
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.scan.Words;
 import io.cinder.format.value.InvalidValueException;
 import java.util.HexFormat;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /// Finds the end of JSON strings, and decodes their escape sequences.
 final class JsonStrings {
@@ -11,6 +15,7 @@ final class JsonStrings {
     private static final long BACKSLASHES = Words.broadcastByte('\\');
     private static final int UNICODE_ESCAPE_LENGTH = 6;
     private static final int INVALID_ESCAPE = -1;
+    private static final int STEP_BYTES = VectorSupport.IS_ENABLED ? VectorStep.SPECIES.length() : Long.BYTES;
 
     private JsonStrings() {}
 
@@ -46,16 +51,26 @@ final class JsonStrings {
 
     /// Returns the offset of the next quote, backslash or control character, or an offset from `limit` on.
     static int findSpecialByte(byte[] buffer, int start, int limit) {
-        for (int position = start; position < limit; position += Long.BYTES) {
-            long word = Words.readWord(buffer, position);
-            long matches = Words.matchFirst(word, QUOTES)
-                    | Words.matchFirst(word, BACKSLASHES)
-                    | Words.matchFirstBelow(word, ' ');
-            if (matches != 0) {
-                return position + Words.getFirstIndex(matches);
+        for (int position = start; position < limit; position += STEP_BYTES) {
+            int plainCount = countPlainBytes(buffer, position);
+            if (plainCount < STEP_BYTES) {
+                return position + plainCount;
             }
         }
         return limit;
+    }
+
+    /// One step of [#findSpecialByte]: counts the bytes before the first special one in a vector or a word.
+    static int countPlainBytes(byte[] buffer, int start) {
+        return VectorSupport.IS_ENABLED
+                ? VectorStep.countPlainBytes(buffer, start)
+                : countPlainBytes(Words.readWord(buffer, start));
+    }
+
+    private static int countPlainBytes(long word) {
+        return Words.getFirstIndex(Words.matchFirst(word, QUOTES)
+                | Words.matchFirst(word, BACKSLASHES)
+                | Words.matchFirstBelow(word, ' '));
     }
 
     private static int findEscapedEnd(byte[] buffer, int start, int firstSpecial, int limit)
@@ -125,5 +140,23 @@ final class JsonStrings {
             target[length++] = (byte) (0x80 | ((codePoint >> shift) & 0x3F));
         }
         return length;
+    }
+
+    /// In its own class so that it is not loaded when the Vector API is absent.
+    private static final class VectorStep {
+        /// Most strings are short, and a wider load would always cross a cache line.
+        static final VectorSpecies<Byte> SPECIES =
+                ByteVector.SPECIES_PREFERRED.length() > ByteVector.SPECIES_256.length()
+                        ? ByteVector.SPECIES_256
+                        : ByteVector.SPECIES_PREFERRED;
+
+        static int countPlainBytes(byte[] buffer, int start) {
+            // Flipping bit 1 maps the quote to 32 and keeps the control characters below it.
+            ByteVector bytes = ByteVector.fromArray(SPECIES, buffer, start);
+            return bytes.lanewise(VectorOperators.XOR, (byte) 2)
+                    .compare(VectorOperators.ULE, (byte) ' ')
+                    .or(bytes.eq((byte) '\\'))
+                    .firstTrue();
+        }
     }
 }

@@ -53,12 +53,15 @@ final class MemberPrefix {
         return objectStart;
     }
 
-    boolean matchesInput(byte[] buffer, int start, int limit) {
-        long difference = ((Words.readWord(buffer, start) ^ firstWord) & firstMask)
+    /// Returns 0 if the first 16 bytes match the input. [#matchesTail] is separate so that each is small enough to
+    /// inline.
+    long compareHead(byte[] buffer, int start) {
+        return ((Words.readWord(buffer, start) ^ firstWord) & firstMask)
                 | ((Words.readWord(buffer, start + Long.BYTES) ^ secondWord) & secondMask);
-        return difference == 0
-                && start + length <= limit
-                && (length <= INLINE_BYTES || matchesRemainder(buffer, start));
+    }
+
+    boolean matchesTail(byte[] buffer, int start, int limit) {
+        return start + length <= limit && (length <= INLINE_BYTES || matchesRemainder(buffer, start));
     }
 
     private boolean matchesRemainder(byte[] buffer, int start) {
