@@ -95,7 +95,7 @@ There was no wrong answer, but 12 seeds failed.
 | 50988, 62414, 76928, and probably 97239 | A restarting node ran a file load's merge before it had recovered its disk. The merge's checkpoint saw no live data, and deleted files with confirmed rows | 021afba: a merge is refused until the storage is ready |
 | 9950, 27690, 38461, 47273, 59901, 89250 | A two-phase push that had timed out ran after its client had finished, and prepared the free label. Nobody would commit or abort it for three days | 021afba: a push whose client has disconnected aborts before the prepare |
 | 93209 | A merge asks the holders that have failed last, but never forgets a failure. Once both had failed, it asked the paused one first, and waited 10 s for every piece | 0c04ac8: an answer clears the failure |
-| 16157 | A fault of the test: a stalled duplicate push outlived the database, and the client rejected the true answer `DATABASE_NOT_FOUND` | None; the seed still fails |
+| 16157 | A fault of the test: a stalled duplicate push outlived the database, and the client rejected the true answer `DATABASE_NOT_FOUND` | That answer is accepted, but only after the drop of the database was requested |
 
 The first kind was reported as a missed deadline, although it had lost data. The sign was corrupt or missing files on a node
 without a bit flip or a lost disk. I first took it for a loss on real nodes too. It was not: they accept file load tasks only

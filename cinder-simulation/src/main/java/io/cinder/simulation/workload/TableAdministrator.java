@@ -51,6 +51,10 @@ final class TableAdministrator {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final List<Table> tables = new ArrayList<>();
+
+    /// Includes the models of replaced tables, whose stalled pushes may still get answers.
+    private final List<TableModel> models = new ArrayList<>();
+
     private final Set<TableId> tableIdsWithAddedColumn = new HashSet<>();
     private int createdTableCount;
 
@@ -71,7 +75,7 @@ final class TableAdministrator {
     }
 
     CompletableFuture<?> dropDatabase() {
-        tables.forEach(table -> table.model().recordDropRequest());
+        models.forEach(TableModel::recordDatabaseDropRequest);
         return cluster.callLeader(new DropDatabase(cluster.createRequestId(), Workload.DATABASE, false, false));
     }
 
@@ -87,6 +91,7 @@ final class TableAdministrator {
                                 .await(cluster.callLeader(new GetLabelState(descriptor.databaseId(), label)))
                                 .state()
                         == LabelState.VISIBLE);
+        models.add(model);
         tables.set(0, new Table(kept.id(), kept.partitioned(), model));
         tableIdsWithAddedColumn.clear();
         if (descriptor.getSchema().columns().size() > Payload.COLUMNS.size()) {
@@ -123,7 +128,7 @@ final class TableAdministrator {
         String name = table.model().getName();
         int choice = random.nextInt(4);
         if (choice == 0) {
-            table.model().recordDropRequest();
+            table.model().recordTableDropRequest();
             return dropTable(name)
                     .thenCompose(_ -> createTable())
                     .thenAccept(replacement -> tables.set(tables.size() - 1, replacement));
@@ -161,8 +166,10 @@ final class TableAdministrator {
                 List.of(0, 1),
                 random.nextInt(1, partitioned ? 3 : 5),
                 partitioned ? new Partitioning(2, PartitionUnit.DAY) : null);
+        var model = new TableModel(name);
+        models.add(model);
         return createTable(name, schema)
-                .thenApply(descriptor -> new Table(descriptor.id(), partitioned, new TableModel(name)));
+                .thenApply(descriptor -> new Table(descriptor.id(), partitioned, model));
     }
 
     CompletableFuture<TableDescriptor> createTable(String name, TableSchema schema) {

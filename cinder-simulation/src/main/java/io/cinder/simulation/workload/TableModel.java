@@ -1,5 +1,7 @@
 package io.cinder.simulation.workload;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
@@ -63,7 +65,10 @@ final class TableModel {
     private final Map<Long, PayloadState> payloads = new LinkedHashMap<>();
     private final List<Removal> removals = new ArrayList<>();
     private final Map<TabletVersion, Long> tabletDigests = new HashMap<>();
-    private boolean dropRequested;
+
+    /// The final errors that a requested drop of the table or of its database makes true.
+    private final Set<ErrorCode> dropErrorCodes = EnumSet.noneOf(ErrorCode.class);
+
     private long time;
 
     TableModel(String name) {
@@ -92,8 +97,13 @@ final class TableModel {
         return ++time;
     }
 
-    void recordDropRequest() {
-        dropRequested = true;
+    void recordTableDropRequest() {
+        dropErrorCodes.add(ErrorCode.TABLE_NOT_FOUND);
+    }
+
+    void recordDatabaseDropRequest() {
+        recordTableDropRequest();
+        dropErrorCodes.add(ErrorCode.DATABASE_NOT_FOUND);
     }
 
     Removal startRemoval(IntPredicate removesDay) {
@@ -217,7 +227,7 @@ final class TableModel {
         }
         if (code == ErrorCode.LABEL_CONFLICT) {
             confirmCommit(getState(state.payload.getConflictingId()));
-        } else if (!code.isRetryable() && !(dropRequested && code == ErrorCode.TABLE_NOT_FOUND)) {
+        } else if (!code.isRetryable() && !dropErrorCodes.contains(code)) {
             throw new AssertionError(
                     "The valid push of %s failed with code=%s: %s".formatted(state.payload, code, error.getMessage()),
                     error);
