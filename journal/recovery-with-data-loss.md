@@ -30,3 +30,17 @@ now syncs before it sends.
 
 Three more failures were errors of the harness. It read replicas below the scan service, which checks the epoch, and it
 chose a survivor with both metadata copies corrupt.
+
+## Lost moves
+
+Recovery rolls placement back. If a tablet had moved away from all its holders since, they had deleted it, and its new holders
+then deleted it as unassigned. `LostMoveTest` lost its row that way.
+
+| Option | Result |
+|---|---|
+| A node with such a replica refuses to start | Not built. One lost move would keep a node down, and the operator could do nothing with its files. |
+| Nodes keep unassigned replicas, and repair asks every node | Not built. It needs a second rule for when to delete them. |
+| Nodes report their tablets, and become outgoing holders | **Built.** An outgoing replica already is a repair source that stays until the current ones are complete. |
+
+Reading the code showed a second way to the same loss: a node of the old epoch could read its assignments before its next
+heartbeat fenced it. That read now needs the current incarnation.

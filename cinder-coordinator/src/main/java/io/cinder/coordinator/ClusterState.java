@@ -103,7 +103,7 @@ record ClusterState(
         routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
         new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
-        new AssignmentReader(store, catalog, tablets, versions, bindingRecords, config.assignmentPageSize())
+        new AssignmentReader(store, nodes, catalog, tablets, versions, bindingRecords, config.assignmentPageSize())
                 .registerHandlers(handlers);
         new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);
 

@@ -142,11 +142,12 @@ class MembershipTest {
         cluster.group.startEpoch();
 
         cluster.assertRefused(node.createHeartbeat(0), ErrorCode.STALE_INCARNATION);
+        cluster.assertRefused(new ReadNodeAssignments(node.incarnation, 0), ErrorCode.STALE_INCARNATION);
         assertThat(cluster.call(running)).isInstanceOf(CommitTransaction.Aborted.class);
         cluster.nodes.forEach(ScriptedNode::restart);
         assertThat(cluster.commitLoad(table, "running", 0).transactionId().value())
                 .isGreaterThan(1L << 48);
-        assertThat(cluster.call(new ReadNodeAssignments(node.getId(), 0)).sharedVersions())
+        assertThat(cluster.call(new ReadNodeAssignments(node.incarnation, 0)).sharedVersions())
                 .containsEntry(tabletId, 1L);
         assertThat(node.readAssignments().sharedVersions()).isEmpty();
     }

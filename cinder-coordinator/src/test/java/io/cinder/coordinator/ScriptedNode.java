@@ -59,7 +59,7 @@ final class ScriptedNode {
     }
 
     ReadNodeAssignments.Response readAssignments() {
-        return fixture.call(new ReadNodeAssignments(getId(), cluster.epoch()));
+        return fixture.call(new ReadNodeAssignments(incarnation, cluster.epoch()));
     }
 
     /// Polls the last member, which the tests keep as a follower.

@@ -90,6 +90,10 @@ public record TabletPlacement(
                 tabletId, current, null, appendOutgoing(requireNonNull(incoming).holder(), now));
     }
 
+    public TabletPlacement addOutgoing(Holder holder, Transition now) {
+        return new TabletPlacement(tabletId, current, incoming, appendOutgoing(holder, now));
+    }
+
     public TabletPlacement removeOutgoing(NodeId nodeId) {
         List<Outgoing> remaining = outgoing.stream()
                 .filter(replica -> !replica.holder().nodeId().equals(nodeId))

@@ -6,6 +6,7 @@ import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -31,6 +32,7 @@ public final class AssignmentReader {
     private static final int MAX_SCANNED_BINDING_COUNT = 20_000;
 
     private final StateStore store;
+    private final NodeRegistry nodes;
     private final CatalogState catalog;
     private final TabletDirectory tablets;
     private final TabletVersions versions;
@@ -39,12 +41,14 @@ public final class AssignmentReader {
 
     public AssignmentReader(
             StateStore store,
+            NodeRegistry nodes,
             CatalogState catalog,
             TabletDirectory tablets,
             TabletVersions versions,
             BindingRecords bindingRecords,
             int pageSize) {
         this.store = store;
+        this.nodes = nodes;
         this.catalog = catalog;
         this.tablets = tablets;
         this.versions = versions;
@@ -59,9 +63,11 @@ public final class AssignmentReader {
     }
 
     private ReadNodeAssignments.Response readAssignments(ReadNodeAssignments request) {
+        nodes.checkCurrent(request.incarnation());
+        NodeId nodeId = request.incarnation().nodeId();
         return readPage(
-                new ReadAssignmentPage(request.nodeId(), request.dataEpoch(), new TabletId(0), store.getLogIndex()),
-                readBindingRecords(new ReadBindingRecords(request.nodeId(), 0, store.getLogIndex())));
+                new ReadAssignmentPage(nodeId, request.dataEpoch(), new TabletId(0), store.getLogIndex()),
+                readBindingRecords(new ReadBindingRecords(nodeId, 0, store.getLogIndex())));
     }
 
     private ReadNodeAssignments.Response readNextPage(ReadAssignmentPage request) {

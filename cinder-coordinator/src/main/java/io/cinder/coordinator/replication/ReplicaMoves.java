@@ -13,6 +13,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.publish.PublishEvent;
+import io.cinder.protocol.publish.ReportReplicas;
 import io.cinder.protocol.rpc.Empty;
 import java.util.List;
 
@@ -56,6 +57,23 @@ public final class ReplicaMoves {
         handlers.addInternalCommand(
                 RemoveOutgoing.class,
                 command -> tablets.findTablet(command.tabletId()).ifPresent(tablet -> removeOutgoing(tablet, command)));
+        handlers.addCommand(ReportReplicas.class, this::addReportedReplicas);
+    }
+
+    private Empty addReportedReplicas(ReportReplicas command) {
+        nodes.checkCurrent(command.incarnation());
+        NodeId nodeId = command.incarnation().nodeId();
+        for (TabletId tabletId : command.tabletIds()) {
+            tablets.findTablet(tabletId).ifPresent(tablet -> addOutgoing(tablet, nodeId));
+        }
+        return Empty.INSTANCE;
+    }
+
+    private void addOutgoing(TabletState tablet, NodeId nodeId) {
+        TabletPlacement placement = tablet.getPlacement();
+        if (placement.findHolder(nodeId).isEmpty()) {
+            changePlacement(tablet, placement.addOutgoing(tablets.allocateHolder(nodeId), createTransition(tablet)));
+        }
     }
 
     private void startMove(TabletState tablet, StartMove command) {

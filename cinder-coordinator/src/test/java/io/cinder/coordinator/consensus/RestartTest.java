@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.coordinator.consensus.SimulatedGroup.Member;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.transport.TrafficClass;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedNetwork;
 import io.cinder.testkit.Simulation;
@@ -156,6 +158,20 @@ class RestartTest {
         simulation.runFor(LONG_WAIT);
         survivor.process.kill();
         group.commitEntries(1);
+    }
+
+    @Test
+    void commitsAsSoleVoterWhileLearnersDownload() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        List<Member> learners = group.listFollowers();
+        simulation.getNetwork().setFrameFilter(frame -> frame.trafficClass() != TrafficClass.BULK);
+        group.waitForLeader().recoverGroup();
+        learners.forEach(Member::restartWithEmptyDisk);
+
+        assertThat(group.tryCommitEntry(Duration.ofSeconds(1))).isTrue();
+        group.commitEntries(3 * SimulatedGroup.CONFIG.snapshotEntryCount());
+        group.callLeader(new ProbeLeader());
+        assertThat(learners).allMatch(learner -> learner.getAppliedIndex() == 0);
     }
 
     @Test

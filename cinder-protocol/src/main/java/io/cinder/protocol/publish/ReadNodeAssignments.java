@@ -1,9 +1,9 @@
 package io.cinder.protocol.publish;
 
 import io.cinder.core.codec.TypeId;
-import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads everything that a node must hold, at one log index from which it then polls.
 ///
+/// @param incarnation must be current, because a node of an ended epoch would delete what [ReportReplicas] keeps
 /// @param dataEpoch the cluster epoch in which the node wrote its data
 @TypeId(181)
-public record ReadNodeAssignments(NodeId nodeId, int dataEpoch)
+public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
         implements LinearizableRead<ReadNodeAssignments.Response> {
     /// @param retainedCommits the binding records of the node's tablets that the coordinator still keeps
     /// @param sharedVersions for each tablet that survived the recovery which ended `dataEpoch`, its version then.

@@ -168,8 +168,7 @@ final class TableAdministrator {
                 partitioned ? new Partitioning(2, PartitionUnit.DAY) : null);
         var model = new TableModel(name);
         models.add(model);
-        return createTable(name, schema)
-                .thenApply(descriptor -> new Table(descriptor.id(), partitioned, model));
+        return createTable(name, schema).thenApply(descriptor -> new Table(descriptor.id(), partitioned, model));
     }
 
     CompletableFuture<TableDescriptor> createTable(String name, TableSchema schema) {

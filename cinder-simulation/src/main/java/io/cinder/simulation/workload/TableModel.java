@@ -1,7 +1,5 @@
 package io.cinder.simulation.workload;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
@@ -12,10 +10,12 @@ import io.cinder.simulation.workload.PromiseViolation.Promise;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 

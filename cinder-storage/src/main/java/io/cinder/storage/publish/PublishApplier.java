@@ -11,6 +11,7 @@ import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -40,6 +41,11 @@ final class PublishApplier implements PublishSubscriber.Applier {
         }
     }
 
+    @Override
+    public List<TabletId> listTabletIds() {
+        return replicas.getReplicas().stream().map(Replica::getTabletId).toList();
+    }
+
     /// The coordinators would assign a forgotten version again, and this node would answer with its old rows.
     @Override
     public void checkRecoveredVersions(ReadNodeAssignments.Response response) {
@@ -62,8 +68,7 @@ final class PublishApplier implements PublishSubscriber.Applier {
     public void applyAssignments(ReadNodeAssignments.Response response) {
         Set<TabletId> assignedTabletIds =
                 response.assignments().stream().map(ReplicaAssignment::tabletId).collect(Collectors.toSet());
-        replicas.removeReplicas(replicas.getReplicas().stream()
-                .map(Replica::getTabletId)
+        replicas.removeReplicas(listTabletIds().stream()
                 .filter(tabletId -> !assignedTabletIds.contains(tabletId))
                 .toList());
         response.sharedVersions().forEach(replicas::discardVersionsAfter);

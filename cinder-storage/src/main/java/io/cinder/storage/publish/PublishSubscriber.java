@@ -2,6 +2,7 @@ package io.cinder.storage.publish;
 
 import com.google.common.collect.Comparators;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
@@ -12,10 +13,13 @@ import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReadAssignmentPage;
 import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
+import io.cinder.protocol.publish.ReportReplicas;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
 import io.cinder.storage.replica.LocalStorage;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -72,6 +76,10 @@ public final class PublishSubscriber {
 
     /// Receives the node's assignments, and then its events in log order.
     public interface Applier {
+        default List<TabletId> listTabletIds() {
+            return List.of();
+        }
+
         /// Throws `CinderException` if the first assignments lack versions that the node has recovered.
         default void checkRecoveredVersions(ReadNodeAssignments.Response assignments) {}
 
@@ -142,11 +150,20 @@ public final class PublishSubscriber {
 
     private void readAssignments() {
         enterPhase(Phase.SYNCHRONIZING);
-        var request = new ReadNodeAssignments(context.incarnation().nodeId(), dataEpoch);
+        var request = new ReadNodeAssignments(context.incarnation(), dataEpoch);
         addPhaseCallback(
-                context.coordinator().call(request, ASSIGNMENTS_TIMEOUT),
+                reportReplicasOfEarlierEpoch()
+                        .thenCompose(_ -> context.coordinator().call(request, ASSIGNMENTS_TIMEOUT)),
                 this::collectAssignments,
                 this::retrySynchronization);
+    }
+
+    private CompletableFuture<Empty> reportReplicasOfEarlierEpoch() {
+        if (dataEpoch == context.clusterEpoch()) {
+            return CompletableFuture.completedFuture(Empty.INSTANCE);
+        }
+        var report = new ReportReplicas(context.incarnation(), applier.listTabletIds());
+        return context.coordinator().call(report, ASSIGNMENTS_TIMEOUT);
     }
 
     /// Applying only some pages would remove the replicas of the others.
@@ -169,8 +186,7 @@ public final class PublishSubscriber {
             try {
                 applier.checkRecoveredVersions(assignments);
             } catch (CinderException failure) {
-                stop();
-                firstSynchronization.completeExceptionally(failure);
+                failSubscription(failure);
                 return;
             }
         }
@@ -196,7 +212,17 @@ public final class PublishSubscriber {
                 this::retrySynchronization);
     }
 
+    private void failSubscription(CinderException failure) {
+        stop();
+        firstSynchronization.completeExceptionally(failure);
+    }
+
     private void retrySynchronization(CinderException failure) {
+        if (failure.getCode() == ErrorCode.STALE_INCARNATION) {
+            // This ends a node that is starting. The next heartbeat ends one that has started.
+            failSubscription(failure);
+            return;
+        }
         LOG.warn(
                 "Cannot read the assignments of nodeId={}: {}",
                 context.incarnation().nodeId(),
