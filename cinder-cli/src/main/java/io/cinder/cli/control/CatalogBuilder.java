@@ -15,6 +15,7 @@ import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginTransaction;
@@ -68,7 +69,7 @@ final class CatalogBuilder {
         int partitionCount = Math.ceilDiv(totalReplicaCount, tableCount * bucketCount * REPLICA_COUNT);
         return IntStream.range(0, tableCount)
                 .mapToObj(index -> requireNonNull(metadata.catalog()).getTable(databaseName, "table_" + index))
-                .map(table -> createTarget(table.id(), createPartitions(table.id(), partitionCount), metadata))
+                .map(table -> createTarget(table, createPartitions(table.id(), partitionCount), metadata))
                 .toList();
     }
 
@@ -90,7 +91,8 @@ final class CatalogBuilder {
         return partitions.getLast();
     }
 
-    private LoadTarget createTarget(TableId tableId, PartitionDescriptor partition, ReadSnapshot.Response metadata) {
+    private LoadTarget createTarget(
+            TableDescriptor table, PartitionDescriptor partition, ReadSnapshot.Response metadata) {
         List<TabletManifest> manifests = new ArrayList<>();
         Map<NodeId, BitSet> tabletIndexesByNode = new HashMap<>();
         for (TabletDescriptor tablet : partition.tablets()) {
@@ -108,6 +110,13 @@ final class CatalogBuilder {
         long catalogVersion = requireNonNull(metadata.catalog()).version();
         long logIndex = fleet.callLeader(new ReadSnapshot(catalogVersion, metadata.nodesVersion(), List.of()))
                 .logIndex();
-        return new LoadTarget(tableId, manifests, acknowledgements, logIndex, catalogVersion, metadata.nodesVersion());
+        return new LoadTarget(
+                table.databaseId(),
+                table.id(),
+                manifests,
+                acknowledgements,
+                logIndex,
+                catalogVersion,
+                metadata.nodesVersion());
     }
 }

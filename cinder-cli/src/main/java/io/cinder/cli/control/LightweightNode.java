@@ -22,9 +22,12 @@ import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.rpc.TransportRpc;
+import io.cinder.protocol.transaction.BeginAndCommit;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.transport.Address;
 import io.cinder.protocol.transport.Transport;
 import io.cinder.protocol.user.UserAccount;
@@ -120,20 +123,24 @@ final class LightweightNode implements PublishSubscriber.Applier {
                 loader, requestNumber, tableId, label, UserAccount.ROOT_NAME, TIMEOUT, LoadSource.PUSH);
     }
 
-    /// Begins and commits a load with a new label.
+    /// Sends the requests of a short push with a new label: a reservation, and then its begin and commit together.
     CompletableFuture<TransactionId> commitLoad(LoadTarget target, Label label) {
-        return beginLoad(target.tableId(), label).thenCompose(begin -> {
-            if (!(begin instanceof BeginTransaction.Started started)) {
-                throw new IllegalStateException("New label=%s got %s".formatted(label, begin));
+        BeginTransaction begin = createBegin(getIncarnation(), ++requestCount, target.tableId(), label);
+        return callLeader(new ReserveTransaction(begin)).thenCompose(reservation -> {
+            if (!(reservation.outcome() instanceof BeginTransaction.Started started)) {
+                throw new IllegalStateException("New label=%s got %s".formatted(label, reservation));
             }
-            return callLeader(target.createCommit(started.transactionId(), label))
+            TransactionId id = started.transactionId();
+            CommitTransaction commit = target.createCommit(id, label);
+            var deferredBegin = new DeferredBegin(id, target.databaseId(), LoadTarget.SCHEMA_VERSION, begin);
+            return callLeader(reservation.isDeferred() ? new BeginAndCommit(deferredBegin, commit) : commit)
                     .thenApply(response -> {
                         checkState(
                                 response instanceof CommitTransaction.Committed,
                                 "The commit of label=%s got %s",
                                 label,
                                 response);
-                        return started.transactionId();
+                        return id;
                     });
         });
     }

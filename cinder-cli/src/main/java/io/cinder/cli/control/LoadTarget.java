@@ -1,5 +1,6 @@
 package io.cinder.cli.control;
 
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
@@ -12,6 +13,7 @@ import java.util.SplittableRandom;
 
 /// The partition of a table that receives the loads, and the versions of the metadata in which it was read.
 record LoadTarget(
+        DatabaseId databaseId,
         TableId tableId,
         List<TabletManifest> manifests,
         List<CommitTransaction.Acknowledgement> acknowledgements,
@@ -27,7 +29,7 @@ record LoadTarget(
     }
 
     LoadTarget withoutTablets() {
-        return new LoadTarget(tableId, List.of(), List.of(), logIndex, catalogVersion, nodesVersion);
+        return new LoadTarget(databaseId, tableId, List.of(), List.of(), logIndex, catalogVersion, nodesVersion);
     }
 
     CommitTransaction createCommit(TransactionId transactionId, Label label) {
