@@ -22,6 +22,7 @@ final class ConsensusMetrics {
         diskFailures = Counter.builder()
                 .name("cinder_raft_disk_failures_total")
                 .help("Disk failures after which this coordinator had to join its group again")
+                .withoutExemplars()
                 .register(registry);
     }
 
@@ -40,6 +41,6 @@ final class ConsensusMetrics {
     }
 
     private static Gauge registerGauge(PrometheusRegistry registry, String name, String help) {
-        return Gauge.builder().name(name).help(help).register(registry);
+        return Gauge.builder().name(name).help(help).withoutExemplars().register(registry);
     }
 }

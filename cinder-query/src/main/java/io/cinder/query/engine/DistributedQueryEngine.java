@@ -90,6 +90,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .name("cinder_query_duration_seconds")
                 .help("Time from planning until the result is closed")
                 .classicOnly()
+                .withoutExemplars()
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("cinder_query_memory_bytes")

@@ -53,6 +53,7 @@ public final class ScanRouter {
                 .name("cinder_query_scan_requests_total")
                 .help("Scans sent to nodes, by reason: first, split, hedge or retry")
                 .labelNames("reason")
+                .withoutExemplars()
                 .register(registry);
     }
 

@@ -51,6 +51,7 @@ public final class ScanService {
         openScanCount = Gauge.builder()
                 .name("cinder_query_open_scans")
                 .help("Scans that hold snapshots on this node")
+                .withoutExemplars()
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("cinder_query_chunk_cache_bytes")

@@ -65,6 +65,7 @@ public final class StatementService {
                 .name("cinder_statements_total")
                 .help("SQL statements by outcome: OK or an error code")
                 .labelNames("outcome")
+                .withoutExemplars()
                 .register(registry);
     }
 
