@@ -56,13 +56,18 @@ record BenchContext(
 
     /// Starts the pushes and queries that the options describe.
     Traffic startTraffic(SalesTable target, List<Integer> nodeIndexes, long maxPushCount) {
+        Traffic traffic = startPushes(target, nodeIndexes, maxPushCount);
+        traffic.startQueries(options.queriesPerSecond);
+        return traffic;
+    }
+
+    Traffic startPushes(SalesTable target, List<Integer> nodeIndexes, long maxPushCount) {
         Traffic traffic = createTraffic(target, nodeIndexes);
         if (options.isOpenLoop()) {
             traffic.startOpenLoopPushes(options.pushesPerSecond, maxPushCount);
         } else {
             traffic.startClosedLoopPushes(options.getClientCount(), maxPushCount);
         }
-        traffic.startQueries(options.queriesPerSecond);
         return traffic;
     }
 

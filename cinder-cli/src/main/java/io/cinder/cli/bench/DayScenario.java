@@ -49,7 +49,8 @@ record DayScenario(BenchContext context) {
                         .resolve(context.database().getName()),
                 FILE_LOAD_BYTES,
                 context.options().seed + 1);
-        Traffic traffic = context.startTraffic();
+        Traffic traffic = context.startPushes(context.table(), context.getNodeIndexes(), Long.MAX_VALUE);
+        traffic.startQueriesWithFailover(context.options().queriesPerSecond);
         long originNanos;
         try (files;
                 traffic;
@@ -92,10 +93,12 @@ record DayScenario(BenchContext context) {
                 Arrays.stream(windowP99Millis).max().orElse(Double.NaN),
                 MAX_FAULT_PUSH_P99_MILLIS);
         report.addFigure("pushMaxMs", pushes.getPercentileMillis(100));
-        report.addFigure("queryP50Ms", traffic.getQueries().getPercentileMillis(50));
-        report.addFigure("queryP99Ms", traffic.getQueries().getPercentileMillis(99));
-        report.addCount("queryCount", traffic.getQueries().getCount());
-        report.addCount("failedQueryCount", traffic.getQueries().getFailureCount());
+        RequestSamples queries = traffic.getQueries();
+        report.addFigure("queryP50Ms", queries.getPercentileMillis(50));
+        report.addFigure("queryP99Ms", queries.getPercentileMillis(99));
+        report.addCount("queryCount", queries.getCount());
+        report.addCount("slowQueryCount", queries.countSlowerThan(context.options().requestTimeout));
+        report.addExpectingZero("failedQueryCount", queries.getFailureCount());
         context.reportPeakMemory();
     }
 }

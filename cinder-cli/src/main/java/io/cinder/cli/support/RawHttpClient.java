@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
@@ -61,7 +61,7 @@ public final class RawHttpClient implements AutoCloseable {
             RawRequest request, int prefixBytes, BooleanSupplier shouldContinue, Duration timeout) {
         RawConnection connection = acquireConnection();
         // A blocking write has no timeout of its own; closing the socket ends it.
-        Future<?> timer =
+        ScheduledFuture<?> timer =
                 ForkJoinPool.commonPool().schedule(connection::close, timeout.toNanos(), TimeUnit.NANOSECONDS);
         ByteBuffer body = request.body().slice();
         boolean reusable = false;
@@ -79,7 +79,7 @@ public final class RawHttpClient implements AutoCloseable {
             // The process has probably stopped, so its other connections would fail too.
             close();
             return RawResponse.ofFailure(
-                    connection.isOpen()
+                    timer.getDelay(TimeUnit.NANOSECONDS) > 0
                             ? failure
                             : new SocketTimeoutException("No response from %s within %s".formatted(url, timeout)));
         } finally {

@@ -1,5 +1,6 @@
 package io.cinder.cli.workload;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,12 @@ public record RequestSamples(List<RequestSample> samples) {
 
     public long getFailureCount() {
         return samples.stream().mapToLong(RequestSample::failureCount).sum();
+    }
+
+    public long countSlowerThan(Duration limit) {
+        return samples.stream()
+                .filter(sample -> sample.getLatencyMillis() > limit.toMillis())
+                .count();
     }
 
     public double getMegabytes() {

@@ -11,6 +11,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 
 /// Streams of pushes and queries on a [SalesTable], each request on its own virtual thread. One thread controls it.
 public final class Traffic implements AutoCloseable {
@@ -26,6 +28,9 @@ public final class Traffic implements AutoCloseable {
 
     /// Dashboards connect to a few nodes, however large the cluster is.
     private static final int MAX_QUERY_NODE_COUNT = 8;
+
+    /// The largest aggregate takes seconds on a saturated machine, so only a stalled query reaches this.
+    private static final Duration LONG_QUERY_TIMEOUT = Duration.ofMinutes(1);
 
     private final SalesTable table;
     private final Config config;
@@ -78,14 +83,20 @@ public final class Traffic implements AutoCloseable {
     }
 
     public void startQueries(double queriesPerSecond, OptionalInt replicaNumber) {
-        streams.startTask(() ->
-                runSchedule(queriesPerSecond, Long.MAX_VALUE, MAX_IN_FLIGHT_COUNT, (scheduledNanos, sequenceNumber) -> {
-                    int nodeIndex = selectNode(sequenceNumber % MAX_QUERY_NODE_COUNT);
-                    DashboardQuery query = DashboardQuery.drawQuery(ThreadLocalRandom.current());
-                    RawResponse response = table.sendQuery(query, nodeIndex, replicaNumber, config.requestTimeout());
-                    querySamples.add(new RequestSample(
-                            scheduledNanos, scheduledNanos, response.endNanos(), response.hasSucceeded() ? 0 : 1, 0));
-                }));
+        scheduleQueries(
+                queriesPerSecond,
+                (query, sequenceNumber) -> table.sendQuery(
+                        query, selectQueryNode(sequenceNumber), replicaNumber, config.requestTimeout()));
+    }
+
+    /// Starts queries that outlast the request timeout, and go to a second node if the first one gives no response.
+    public void startQueriesWithFailover(double queriesPerSecond) {
+        scheduleQueries(queriesPerSecond, (query, sequenceNumber) -> {
+            LongFunction<RawResponse> sendQuery =
+                    number -> table.sendQuery(query, selectQueryNode(number), OptionalInt.empty(), LONG_QUERY_TIMEOUT);
+            RawResponse response = sendQuery.apply(sequenceNumber);
+            return response.status() == RawResponse.NO_STATUS ? sendQuery.apply(sequenceNumber + 1) : response;
+        });
     }
 
     /// Repeats `action` until the traffic stops.
@@ -131,6 +142,16 @@ public final class Traffic implements AutoCloseable {
         stop();
     }
 
+    private void scheduleQueries(double queriesPerSecond, BiFunction<DashboardQuery, Long, RawResponse> sendQuery) {
+        streams.startTask(() ->
+                runSchedule(queriesPerSecond, Long.MAX_VALUE, MAX_IN_FLIGHT_COUNT, (scheduledNanos, sequenceNumber) -> {
+                    DashboardQuery query = DashboardQuery.drawQuery(ThreadLocalRandom.current());
+                    RawResponse response = sendQuery.apply(query, sequenceNumber);
+                    querySamples.add(new RequestSample(
+                            scheduledNanos, scheduledNanos, response.endNanos(), response.hasSucceeded() ? 0 : 1, 0));
+                }));
+    }
+
     private void runSchedule(double requestsPerSecond, long maxCount, int maxInFlightCount, ScheduledRequest request) {
         var permits = new Semaphore(maxInFlightCount);
         long startNanos = System.nanoTime();
@@ -163,6 +184,10 @@ public final class Traffic implements AutoCloseable {
                 duplicateCount.incrementAndGet();
             }
         }
+    }
+
+    private int selectQueryNode(long sequenceNumber) {
+        return selectNode(sequenceNumber % MAX_QUERY_NODE_COUNT);
     }
 
     private int selectNode(long sequenceNumber) {
