@@ -1,5 +1,10 @@
 package io.cinder.query.scan;
 
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Int128Vector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.StringVector;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PhysicalType;
@@ -8,7 +13,9 @@ import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.VersionSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The entry of one segment in the [ChunkCache]. Thread-safe: a hit takes no lock, and the cache's lock guards changes.
@@ -25,13 +32,19 @@ final class CachedSegment {
 
     private final EntryTable<ColumnChunk> bulkChunks;
     private final EntryTable<ColumnChunk> selectiveChunks;
+    private final EntryTable<ColumnVector> blocks;
     private final EntryTable<@Nullable RunIndex> indexes;
 
     private boolean isReleased;
     private volatile @Nullable VersionFilter lastFilter;
 
+    /// @param blockIndex 0 for an entry that covers a whole chunk
     private record Entry<T extends @Nullable Object>(
-            int columnId, T value, long sizeBytes, @Nullable Entry<T> next) {}
+            int columnId,
+            int blockIndex,
+            T value,
+            long sizeBytes,
+            @Nullable Entry<T> next) {}
 
     CachedSegment(ChunkCache cache, TabletId tabletId, Segment segment) {
         this.cache = cache;
@@ -39,6 +52,7 @@ final class CachedSegment {
         this.segment = segment;
         rowGroupCount = segment.getRowGroupCount();
         indexes = new EntryTable<>(/* isSelective= */ true);
+        blocks = new EntryTable<>(/* isSelective= */ true);
         selectiveChunks = new EntryTable<>(/* isSelective= */ true);
         bulkChunks = new EntryTable<>(/* isSelective= */ false);
     }
@@ -63,9 +77,9 @@ final class CachedSegment {
     /// Passes the memory of the chunk to `addBytes` before it is allocated. It does so for a hit too, because the
     /// caller can hold the chunk beyond its eviction.
     ColumnChunk readChunk(int rowGroupIndex, Column column, boolean isSelective, LongConsumer addBytes) {
-        Entry<ColumnChunk> entry = selectiveChunks.findEntry(rowGroupIndex, column);
+        Entry<ColumnChunk> entry = selectiveChunks.findEntry(rowGroupIndex, column, 0);
         if (entry == null) {
-            entry = bulkChunks.findEntry(rowGroupIndex, column);
+            entry = bulkChunks.findEntry(rowGroupIndex, column, 0);
         }
         if (entry != null) {
             addBytes.accept(entry.sizeBytes());
@@ -82,14 +96,37 @@ final class CachedSegment {
             addBytes.accept(-dictionaryBytes);
             chunkBytes += dictionaryBytes;
         }
-        (isSelective ? selectiveChunks : bulkChunks).addEntry(rowGroupIndex, column, chunk, chunkBytes);
+        (isSelective ? selectiveChunks : bulkChunks).addEntry(rowGroupIndex, column, 0, chunk, chunkBytes);
         return chunk;
+    }
+
+    /// Returns one decoded block, for reading only. A narrow key range thus stays cached without its whole chunk.
+    /// `addBytes` is as for [#readChunk].
+    ColumnVector readBlock(
+            int rowGroupIndex, Column column, int blockIndex, Supplier<ColumnChunk> readChunk, LongConsumer addBytes) {
+        Entry<ColumnVector> entry = blocks.findEntry(rowGroupIndex, column, blockIndex);
+        if (entry != null) {
+            addBytes.accept(entry.sizeBytes());
+            return entry.value();
+        }
+        ColumnChunk chunk = readChunk.get();
+        int startRow = blockIndex * Segment.BLOCK_ROW_COUNT;
+        int rowCount = chunk.getRowCount(blockIndex);
+        ColumnVector block = ColumnVector.create(column.type(), rowCount);
+        chunk.decodeRows(startRow, startRow + rowCount, block);
+        long valueBytes = switch (block) {
+            case LongVector _ -> (long) Long.BYTES * rowCount;
+            case Int128Vector _ -> 2L * Long.BYTES * rowCount;
+            case StringVector strings -> 2L * Integer.BYTES * rowCount + copyUsedStrings(strings, rowCount, addBytes);
+        };
+        blocks.addEntry(rowGroupIndex, column, blockIndex, block, ENTRY_OVERHEAD_BYTES + rowCount + valueBytes);
+        return block;
     }
 
     /// Returns null if the chunk does not qualify for an index.
     @Nullable
     RunIndex findRunIndex(int rowGroupIndex, Column column, MemoryAccount chunkMemory) {
-        Entry<@Nullable RunIndex> entry = indexes.findEntry(rowGroupIndex, column);
+        Entry<@Nullable RunIndex> entry = indexes.findEntry(rowGroupIndex, column, 0);
         if (entry != null) {
             return entry.value();
         }
@@ -97,7 +134,7 @@ final class CachedSegment {
                 readChunk(rowGroupIndex, column, /* isSelective= */ false, chunkMemory::ensureSizeBytes),
                 column.type());
         indexes.addEntry(
-                rowGroupIndex, column, index, ENTRY_OVERHEAD_BYTES + (index == null ? 0 : index.getSizeBytes()));
+                rowGroupIndex, column, 0, index, ENTRY_OVERHEAD_BYTES + (index == null ? 0 : index.getSizeBytes()));
         return index;
     }
 
@@ -109,7 +146,35 @@ final class CachedSegment {
 
     /// Like [#releaseEntries], for one kind of entries, which may be added again.
     long evictEntries(boolean isSelective) {
-        return isSelective ? indexes.clearEntries() + selectiveChunks.clearEntries() : bulkChunks.clearEntries();
+        return isSelective
+                ? indexes.clearEntries() + blocks.clearEntries() + selectiveChunks.clearEntries()
+                : bulkChunks.clearEntries();
+    }
+
+    /// Gives `strings` a dictionary of only the entries that its rows use, and returns the size of those.
+    private static int copyUsedStrings(StringVector strings, int rowCount, LongConsumer addBytes) {
+        StringDictionary source = strings.getDictionary();
+        int[] codes = strings.getCodes();
+        var isUsed = new BitSet();
+        for (int row = 0; row < rowCount; row++) {
+            if (!strings.isNull(row)) {
+                isUsed.set(codes[row]);
+            }
+        }
+        if (isUsed.cardinality() == source.getEntryCount()) {
+            return source.getSizeBytes();
+        }
+        int[] usedCodes = isUsed.stream().toArray();
+        int sizeBytes = Arrays.stream(usedCodes).map(source::getLength).sum();
+        addBytes.accept(sizeBytes);
+        var dictionary = new StringDictionary();
+        dictionary.ensureCapacity(usedCodes.length, sizeBytes);
+        for (int code : usedCodes) {
+            dictionary.copyEntry(source, code);
+        }
+        Arrays.setAll(codes, row -> Math.max(0, Arrays.binarySearch(usedCodes, codes[row])));
+        strings.shareDictionary(dictionary);
+        return sizeBytes;
     }
 
     private long getEncodedBytes(int rowGroupIndex, Column column) {
@@ -132,20 +197,21 @@ final class CachedSegment {
         }
 
         @Nullable
-        Entry<T> findEntry(int rowGroupIndex, Column column) {
+        Entry<T> findEntry(int rowGroupIndex, Column column, int blockIndex) {
             Entry<T> entry = heads[rowGroupIndex];
-            while (entry != null && entry.columnId() != column.id()) {
+            while (entry != null && (entry.columnId() != column.id() || entry.blockIndex() != blockIndex)) {
                 entry = entry.next();
             }
             return entry;
         }
 
-        void addEntry(int rowGroupIndex, Column column, T value, long entryBytes) {
+        void addEntry(int rowGroupIndex, Column column, int blockIndex, T value, long entryBytes) {
             synchronized (cache) {
                 if (!isReleased
-                        && findEntry(rowGroupIndex, column) == null
+                        && findEntry(rowGroupIndex, column, blockIndex) == null
                         && cache.tryAddBytes(tabletId, entryBytes, isSelective)) {
-                    heads[rowGroupIndex] = new Entry<>(column.id(), value, entryBytes, heads[rowGroupIndex]);
+                    heads[rowGroupIndex] =
+                            new Entry<>(column.id(), blockIndex, value, entryBytes, heads[rowGroupIndex]);
                     sizeBytes += entryBytes;
                 }
             }

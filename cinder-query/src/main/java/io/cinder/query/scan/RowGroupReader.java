@@ -3,6 +3,7 @@ package io.cinder.query.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +105,7 @@ final class RowGroupReader {
         private final RowGroupQueue.RowGroup rowGroup;
         private final int startRow;
         private final int endRow;
+        private final boolean isSelective;
         private final @Nullable ColumnChunk[] chunks = new ColumnChunk[columns.size()];
         private long chunkBytes;
         private int batchStartRow;
@@ -112,17 +115,19 @@ final class RowGroupReader {
             this.rowGroup = rowGroup;
             this.startRow = startRow;
             this.endRow = endRow;
+            isSelective = endRow - startRow
+                    <= rowGroup.selection().segment().getRowCount(rowGroup.index()) * MAX_SELECTIVE_ROW_FRACTION;
         }
 
         void selectBlocks() {
             remainingBlocks.set(startRow / Segment.BLOCK_ROW_COUNT, Math.ceilDiv(endRow, Segment.BLOCK_ROW_COUNT));
             for (int index = 0; index < undecidedConditions.size() && !remainingBlocks.isEmpty(); index++) {
                 RangeCondition condition = undecidedConditions.get(index);
-                condition.excludeBlocks(readChunk(condition.columnIndex()), remainingBlocks);
+                condition.excludeBlocks(readChunk(condition.columnIndex(), isSelective), remainingBlocks);
             }
             for (int index = 0; index < blockFilters.size() && !remainingBlocks.isEmpty(); index++) {
                 BlockFilter filter = blockFilters.get(index);
-                filter.excludeBlocks(readChunk(filter.getColumnIndex()), remainingBlocks);
+                filter.excludeBlocks(readChunk(filter.getColumnIndex(), isSelective), remainingBlocks);
             }
         }
 
@@ -132,7 +137,8 @@ final class RowGroupReader {
             if (firstBlock < 0) {
                 return null;
             }
-            int endBlock = Math.min(remainingBlocks.nextClearBit(firstBlock), firstBlock + BATCH_BLOCK_COUNT);
+            int endBlock = Math.min(
+                    remainingBlocks.nextClearBit(firstBlock), firstBlock + (isSelective ? 1 : BATCH_BLOCK_COUNT));
             remainingBlocks.clear(firstBlock, endBlock);
             batchStartRow = Math.max(startRow, firstBlock * Segment.BLOCK_ROW_COUNT);
             batchEndRow = Math.min(endRow, endBlock * Segment.BLOCK_ROW_COUNT);
@@ -145,7 +151,8 @@ final class RowGroupReader {
             System.arraycopy(ALL_ROWS, 0, selectedRows, 0, selectedCount);
             for (RangeCondition condition : undecidedConditions) {
                 int columnIndex = condition.columnIndex();
-                if (selectedCount > 0 && !condition.coversBlocks(readChunk(columnIndex), firstBlock, endBlock)) {
+                if (selectedCount > 0
+                        && !condition.coversBlocks(readChunk(columnIndex, isSelective), firstBlock, endBlock)) {
                     decodeColumn(columnIndex);
                     selectedCount = condition.selectRows(
                             (LongVector) batch.getVector(columnIndex), selectedRows, selectedCount);
@@ -163,7 +170,7 @@ final class RowGroupReader {
             if (filter.acceptsAllRows()) {
                 return selectedCount;
             }
-            readChunk(columns.size() - 1).decodeRows(batchStartRow, batchEndRow, versions);
+            decodeBatchRows(columns.size() - 1, versions);
             return filter.selectRows(versions.getValues(), selectedRows, selectedCount);
         }
 
@@ -187,17 +194,32 @@ final class RowGroupReader {
         private void decodeColumn(int columnIndex) {
             if (!decodedColumns.get(columnIndex)) {
                 decodedColumns.set(columnIndex);
-                readChunk(columnIndex).decodeRows(batchStartRow, batchEndRow, batch.getVector(columnIndex));
+                decodeBatchRows(columnIndex, batch.getVector(columnIndex));
             }
         }
 
-        private ColumnChunk readChunk(int columnIndex) {
+        private void decodeBatchRows(int columnIndex, ColumnVector target) {
+            Supplier<ColumnChunk> readBulkChunk = () -> readChunk(columnIndex, /* isSelectiveEntry= */ false);
+            if (!isSelective) {
+                readBulkChunk.get().decodeRows(batchStartRow, batchEndRow, target);
+                return;
+            }
+            ColumnVector block = rowGroup.segment()
+                    .readBlock(
+                            rowGroup.index(),
+                            columns.get(columnIndex),
+                            batchStartRow / Segment.BLOCK_ROW_COUNT,
+                            readBulkChunk,
+                            this::addChunkBytes);
+            int offset = batchStartRow % Segment.BLOCK_ROW_COUNT;
+            Vectors.gatherValues(block, Vectors.createRange(offset, offset + batchEndRow - batchStartRow), target);
+        }
+
+        private ColumnChunk readChunk(int columnIndex, boolean isSelectiveEntry) {
             ColumnChunk chunk = chunks[columnIndex];
             if (chunk == null) {
-                boolean isSelective = endRow - startRow
-                        <= rowGroup.selection().segment().getRowCount(rowGroup.index()) * MAX_SELECTIVE_ROW_FRACTION;
                 chunk = rowGroup.segment()
-                        .readChunk(rowGroup.index(), columns.get(columnIndex), isSelective, this::addChunkBytes);
+                        .readChunk(rowGroup.index(), columns.get(columnIndex), isSelectiveEntry, this::addChunkBytes);
                 chunks[columnIndex] = chunk;
             }
             return chunk;

@@ -3,8 +3,10 @@ package io.cinder.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.DdlStatement;
@@ -20,14 +22,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ChunkCacheTest {
-    private static final TableSchema SCHEMA = ((DdlStatement.CreateTable) DdlParser.parseStatement(new TokenCursor(
-                            "CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1"))
+    private static final TableSchema SCHEMA = ((DdlStatement.CreateTable) DdlParser.parseStatement(
+                            new TokenCursor(
+                                    "CREATE TABLE t (id INT, name STRING) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1"))
                     .orElseThrow())
             .schema();
 
@@ -74,6 +79,22 @@ class ChunkCacheTest {
     }
 
     @Test
+    void keepsBlockOfChunkThatExceedsCache() {
+        CachedSegment segment = new ChunkCache(20_000)
+                .openTablet(new TabletId(1), List.of(createSegment(50_000)))
+                .getFirst();
+        Column column = SCHEMA.columns().getLast();
+        Supplier<ColumnChunk> readChunk = () -> segment.readChunk(0, column, false, _ -> {});
+
+        ColumnVector block = segment.readBlock(0, column, 2, readChunk, _ -> {});
+
+        assertThat(block.getObject(0)).isNull();
+        assertThat(block.getObject(1)).isEqualTo("name-2049");
+        assertThat(readChunk.get()).isNotSameAs(readChunk.get());
+        assertThat(segment.readBlock(0, column, 2, readChunk, _ -> {})).isSameAs(block);
+    }
+
+    @Test
     void evictsTabletAfterOneIdleInterval() {
         scanTablet(1, first);
         cache.evictIdleTablets();
@@ -113,8 +134,12 @@ class ChunkCacheTest {
     }
 
     private static SegmentSelection createSegment() {
-        ColumnBatch batch = ColumnBatch.create(SCHEMA.getColumnTypes(), 1);
-        batch.addRow(List.of(1L));
+        return createSegment(1);
+    }
+
+    private static SegmentSelection createSegment(int rowCount) {
+        ColumnBatch batch = ColumnBatch.create(SCHEMA.getColumnTypes(), rowCount);
+        LongStream.range(0, rowCount).forEach(id -> batch.addRow(Arrays.asList(id, id % 2 == 0 ? null : "name-" + id)));
         ByteBuffer bytes =
                 new BatchEncoder().encodeBatch(SCHEMA, batch).getFirst().bytes();
         return new SegmentSelection(Segment.open(SegmentSource.of(bytes)), VersionSet.ALL);

@@ -34,6 +34,14 @@ public final class Vectors {
 
     public static ColumnVector gatherValues(ColumnVector source, int[] rows) {
         ColumnVector target = ColumnVector.create(source.getType(), rows.length);
+        gatherValues(source, rows, target);
+        return target;
+    }
+
+    /// Replaces the contents of `target` with `rows`. Strings share the dictionary of `source`.
+    public static void gatherValues(ColumnVector source, int[] rows, ColumnVector target) {
+        target.clear();
+        target.ensureCapacity(rows.length);
         if (source.mayHaveNulls()) {
             boolean[] nulls = target.getNullsForWrite();
             for (int index = 0; index < rows.length; index++) {
@@ -54,7 +62,6 @@ public final class Vectors {
                 }
             }
         }
-        return target;
     }
 
     /// Copies a value between vectors of one physical type. A string is added to the dictionary of `target`.
