@@ -18,7 +18,7 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
-        <include>bin/server-jvm.options</include>
+        <include>bin/*-jvm.options</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>deploy/**</include>
