@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -57,7 +59,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     /// @param dataDirectory the root of the process's disk
     public RocksDbStore(Path dataDirectory) {
-        RocksDB.loadLibrary();
+        loadNativeLibrary();
         this.dataDirectory = dataDirectory;
         this.options = new RocksDbOptions();
         this.writeOptions = new WriteOptions().setDisableWAL(true);
@@ -169,6 +171,21 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         closeDatabase();
         writeOptions.close();
         options.close();
+    }
+
+    /// RocksDB would delete the library that it extracts only at a normal exit, and leave 17 MB after each kill.
+    private static void loadNativeLibrary() {
+        try {
+            Path directory = Files.createTempDirectory("cinder-rocksdb-");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            } finally {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot extract the native library of RocksDB", failure);
+        }
+        RocksDB.loadLibrary();
     }
 
     private NavigableMap<byte[], Mutation> getWriteBuffer(Keyspace keyspace) {
