@@ -3,6 +3,8 @@ package io.cinder.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedCoordinator;
 import io.cinder.simulation.cluster.SimulatedNode;
@@ -43,6 +45,16 @@ class UnreachableLeaderTest {
         long term = leader.readGauge("cinder_raft_term");
         simulation.runFor(Duration.ofSeconds(30));
         assertThat(leader.readGauge("cinder_raft_term")).isEqualTo(term);
+    }
+
+    @Test
+    void relaysRequestsWhenOnlyConnectionsOfRaftReachLeader() {
+        Address address = leader.getProcess().getAddress();
+        simulation
+                .getNetwork()
+                .setFrameFilter(frame ->
+                        !frame.destination().equals(address) || frame.trafficClass() == TrafficClass.CONSENSUS);
+        commitCommand(PROMISED_DELAY);
     }
 
     @Test

@@ -13,8 +13,7 @@ import org.slf4j.LoggerFactory;
 /// Transfers the leadership when the heartbeats of all nodes stop. Confined to the event loop.
 ///
 /// Raft replaces only a leader that its peers cannot reach; one that only the nodes cannot reach would stall file
-/// loads, and all requests if no relay reaches it either. The monitor outlives a term, because that coordinator can win
-/// the next election too.
+/// loads. The monitor outlives a term, because that coordinator can win the next election too.
 public final class IsolationMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(IsolationMonitor.class);
     /// Four heartbeats of every node. A needless transfer costs about 100 ms.

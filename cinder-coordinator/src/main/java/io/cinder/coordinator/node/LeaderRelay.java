@@ -11,6 +11,7 @@ import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +56,10 @@ public final class LeaderRelay {
         return unsentProbe;
     }
 
+    /// Uses Raft's connection, which is the only one that must work for the leader to keep its role.
     private <R> CompletableFuture<R> callLeader(Request<R> request) {
         return log.findLeaderAddress()
-                .map(leader -> rpc.call(leader, request, TIMEOUT))
+                .map(leader -> rpc.call(leader, TrafficClass.CONSENSUS, request, TIMEOUT))
                 .orElseGet(() -> CompletableFuture.failedFuture(new CinderException(
                         ErrorCode.NOT_LEADER,
                         "The coordinator at address=%s knows no leader".formatted(rpc.getLocalAddress()))));

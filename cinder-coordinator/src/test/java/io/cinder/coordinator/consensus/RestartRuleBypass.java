@@ -4,6 +4,7 @@ import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -13,8 +14,9 @@ import java.util.function.Function;
 record RestartRuleBypass(Rpc delegate) implements Rpc {
     @Override
     @SuppressWarnings("unchecked") // The replacement has the type of the response.
-    public <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout) {
-        return delegate.call(destination, request, timeout)
+    public <R> CompletableFuture<R> call(
+            Address destination, TrafficClass trafficClass, Request<R> request, Duration timeout) {
+        return delegate.call(destination, trafficClass, request, timeout)
                 .thenApply(response -> response instanceof MemberStatus status ? (R) hideHistory(status) : response);
     }
 

@@ -1,6 +1,7 @@
 package io.cinder.protocol.rpc;
 
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -14,7 +15,12 @@ public interface Rpc {
     ///
     /// The result fails with the handler's `CinderException`, or with `TIMEOUT` or `UNREACHABLE`, after which the
     /// handler may or may not have run.
-    <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout);
+    default <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout) {
+        return call(destination, request.getTrafficClass(), request, timeout);
+    }
+
+    /// Sends `request` on the connection of `trafficClass` instead of its own.
+    <R> CompletableFuture<R> call(Address destination, TrafficClass trafficClass, Request<R> request, Duration timeout);
 
     /// Acts like [#call], but `relay` passes `request` to the function that it gave to [#registerRelay].
     <R> CompletableFuture<R> callRelay(Address relay, Request<R> request, Duration timeout);

@@ -75,13 +75,14 @@ public final class TransportRpc implements Rpc {
     }
 
     @Override
-    public <R> CompletableFuture<R> call(Address destination, Request<R> request, Duration timeout) {
-        return startCall(REQUEST, destination, request, timeout);
+    public <R> CompletableFuture<R> call(
+            Address destination, TrafficClass trafficClass, Request<R> request, Duration timeout) {
+        return startCall(REQUEST, new Route(destination, trafficClass), request, timeout);
     }
 
     @Override
     public <R> CompletableFuture<R> callRelay(Address relay, Request<R> request, Duration timeout) {
-        return startCall(RELAY_REQUEST, relay, request, timeout);
+        return startCall(RELAY_REQUEST, new Route(relay, request.getTrafficClass()), request, timeout);
     }
 
     @Override
@@ -90,9 +91,9 @@ public final class TransportRpc implements Rpc {
     }
 
     @SuppressWarnings("unchecked") // The handler and the response codec of a Request<R> both produce an R.
-    private <R> CompletableFuture<R> startCall(byte kind, Address destination, Request<R> request, Duration timeout) {
+    private <R> CompletableFuture<R> startCall(byte kind, Route route, Request<R> request, Duration timeout) {
         long callId = nextCallId++;
-        var route = new Route(destination, request.getTrafficClass());
+        Address destination = route.peer();
         Class<?> requestClass = request.getClass();
         MessageType type = MessageType.of(requestClass);
         Cancellable timer = scheduler.schedule(
