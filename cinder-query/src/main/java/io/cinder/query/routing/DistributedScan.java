@@ -60,6 +60,11 @@ public final class DistributedScan {
         Tablet(ScanTarget target) {
             this.target = target;
         }
+
+        boolean canHedge() {
+            return !pendingAttempts.isEmpty()
+                    && pendingAttempts.size() < target.nodeIds().size();
+        }
     }
 
     /// @param encoded in the form of [io.cinder.core.batch.BatchCodec]
@@ -284,21 +289,20 @@ public final class DistributedScan {
     private void scheduleHedge(Duration delay) {
         hedgeTimer.cancel();
         if (failure == null && tablets.stream().anyMatch(tablet -> !tablet.isAccepted)) {
-            hedgeTimer = scheduler.schedule(delay, () -> sendHedges(delay));
+            hedgeTimer = scheduler.schedule(delay, () -> sendHedges(delay, 0));
         }
     }
 
-    /// After a long `delay`, a hedge needs no token, so a stalled node never blocks a scan.
-    private void sendHedges(Duration delay) {
+    /// After a long `delay`, a hedge needs no token.
+    private void sendHedges(Duration delay, int refusalCount) {
+        List<Tablet> hedgeable = tablets.stream().filter(Tablet::canHedge).toList();
         boolean isStalled = delay.compareTo(config.hedgeDelay().multipliedBy(SILENT_HEDGE_FACTOR)) >= 0;
-        if (!pendingAttempts.isEmpty() && (isStalled || router.getHedgeBudget().tryTakeToken())) {
-            sendAttempts(
-                    tablets.stream()
-                            .filter(tablet -> !tablet.pendingAttempts.isEmpty())
-                            .toList(),
-                    "hedge");
+        if (hedgeable.isEmpty() || isStalled || router.getHedgeBudget().tryTakeToken(refusalCount)) {
+            sendAttempts(hedgeable, "hedge");
+            scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
+        } else {
+            hedgeTimer = scheduler.schedule(config.hedgeDelay(), () -> sendHedges(delay, refusalCount + 1));
         }
-        scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
     }
 
     private void removePending(Attempt attempt) {

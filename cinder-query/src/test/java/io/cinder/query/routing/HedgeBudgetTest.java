@@ -18,11 +18,21 @@ class HedgeBudgetTest {
         assertThat(countHedges(Duration.ofSeconds(1))).isEqualTo(1000);
     }
 
+    @Test
+    void prefersScansThatWereRefusedMoreOften() {
+        countHedges(Duration.ofMillis(1));
+
+        assertThat(budget.tryTakeToken(0)).isFalse();
+        assertThat(budget.tryTakeToken(1)).isTrue();
+        assertThat(budget.tryTakeToken(1)).isFalse();
+        assertThat(budget.tryTakeToken(2)).isTrue();
+    }
+
     private int countHedges(Duration scanInterval) {
         int hedgeCount = 0;
         for (int scanIndex = 0; scanIndex < 1000; scanIndex++) {
             budget.recordScan(scanIndex * scanInterval.toNanos());
-            hedgeCount += budget.tryTakeToken() ? 1 : 0;
+            hedgeCount += budget.tryTakeToken(0) ? 1 : 0;
         }
         return hedgeCount;
     }
