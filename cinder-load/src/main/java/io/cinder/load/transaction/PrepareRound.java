@@ -256,8 +256,8 @@ final class PrepareRound {
 
     private void endCall(PrepareDestination destination) {
         destination.runningCallCount--;
-        if (result.isDone()) {
-            context.surplusBudget().addBytes(destination.nodeId, -destination.getSizeBytes());
+        if (result.isDone() && destination.runningCallCount == 0) {
+            context.surplusBudget().removeRequest(destination);
         }
     }
 
@@ -298,8 +298,9 @@ final class PrepareRound {
         resendTimer.cancel();
         for (PrepareDestination destination : destinations.values()) {
             destination.releaseSegments();
-            context.surplusBudget()
-                    .addBytes(destination.nodeId, destination.runningCallCount * destination.getSizeBytes());
+            if (destination.runningCallCount > 0) {
+                context.surplusBudget().addRequest(destination);
+            }
         }
     }
 }

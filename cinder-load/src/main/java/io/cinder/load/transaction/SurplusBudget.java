@@ -1,7 +1,10 @@
 package io.cinder.load.transaction;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /// Bounds the unanswered prepares of rounds that already have their majorities. It belongs to the event loop.
@@ -12,22 +15,57 @@ final class SurplusBudget {
     /// One slow node may use this fraction of the budget, so that the other nodes still get all their copies.
     private static final int NODE_SHARE_DIVISOR = 2;
 
+    /// Half of the delay of repair. A node that is further behind fetches the same rows in merged segments, and would
+    /// have to store and then delete every small one.
+    private static final long MAX_LAG_NANOS = Duration.ofMillis(500).toNanos();
+
+    /// So few late requests cost a node little, and may be large or lost ones instead of a backlog.
+    private static final int MIN_LAGGING_REQUEST_COUNT = 32;
+
+    private static final class Backlog {
+        final LinkedHashMap<PrepareDestination, Long> startNanosByRequest = new LinkedHashMap<>();
+        long sizeBytes;
+    }
+
+    private final Scheduler scheduler;
     private final long maxBytes;
-    private final Map<NodeId, Long> bytesByNode = new HashMap<>();
+    private final Map<NodeId, Backlog> backlogs = new HashMap<>();
     private long totalBytes;
 
-    SurplusBudget(long maxBytes) {
+    SurplusBudget(Scheduler scheduler, long maxBytes) {
+        this.scheduler = scheduler;
         this.maxBytes = maxBytes;
     }
 
     boolean isExhausted(NodeId nodeId) {
-        long nodeBytes = bytesByNode.getOrDefault(nodeId, 0L);
-        return nodeBytes >= maxBytes / NODE_SHARE_DIVISOR || (nodeBytes > 0 && totalBytes >= maxBytes);
+        Backlog backlog = getBacklog(nodeId);
+        return backlog.sizeBytes >= maxBytes / NODE_SHARE_DIVISOR
+                || (backlog.sizeBytes > 0 && totalBytes >= maxBytes)
+                || isLagging(backlog);
     }
 
-    /// @param deltaBytes negative to release
-    void addBytes(NodeId nodeId, long deltaBytes) {
-        totalBytes += deltaBytes;
-        bytesByNode.merge(nodeId, deltaBytes, Long::sum);
+    void addRequest(PrepareDestination destination) {
+        Backlog backlog = getBacklog(destination.nodeId);
+        backlog.startNanosByRequest.put(destination, scheduler.getNanoTime());
+        backlog.sizeBytes += destination.getSizeBytes();
+        totalBytes += destination.getSizeBytes();
+    }
+
+    void removeRequest(PrepareDestination destination) {
+        Backlog backlog = getBacklog(destination.nodeId);
+        backlog.startNanosByRequest.remove(destination);
+        backlog.sizeBytes -= destination.getSizeBytes();
+        totalBytes -= destination.getSizeBytes();
+    }
+
+    private boolean isLagging(Backlog backlog) {
+        return backlog.startNanosByRequest.size() >= MIN_LAGGING_REQUEST_COUNT
+                && scheduler.getNanoTime()
+                                - backlog.startNanosByRequest.firstEntry().getValue()
+                        >= MAX_LAG_NANOS;
+    }
+
+    private Backlog getBacklog(NodeId nodeId) {
+        return backlogs.computeIfAbsent(nodeId, _ -> new Backlog());
     }
 }

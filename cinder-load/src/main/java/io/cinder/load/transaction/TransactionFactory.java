@@ -6,6 +6,7 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -42,13 +43,14 @@ public final class TransactionFactory {
                 .help("Prepares beyond the majority that were not sent to a slow node")
                 .withoutExemplars()
                 .register(registry);
-        var debtThrottle = new DebtThrottle(node.environment().scheduler(), config, delayedRounds);
+        Scheduler scheduler = node.environment().scheduler();
+        var debtThrottle = new DebtThrottle(scheduler, config, delayedRounds);
         this.context = new TransactionContext(
                 node,
                 config,
-                new SurplusBudget(config.maxSurplusBytes()),
-                new BacklogDetector(node.environment().scheduler(), config.resendInterval()),
-                new PrepareWindow(node.environment().scheduler()),
+                new SurplusBudget(scheduler, config.maxSurplusBytes()),
+                new BacklogDetector(scheduler, config.resendInterval()),
+                new PrepareWindow(scheduler),
                 debtThrottle,
                 new RunningTransactions(),
                 droppedPrepares);
