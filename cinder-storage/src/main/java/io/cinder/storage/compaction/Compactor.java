@@ -47,8 +47,8 @@ public final class Compactor {
     /// With less, fewer merges run at once, because narrow ones would rewrite long strings many times.
     private static final long MIN_MERGE_MEMORY_BYTES = 20 << 20;
 
-    /// Up to this size, the messages and worker tasks of a fetch would cost more than the bytes.
-    private static final long MAX_ANNOUNCED_BYTES = 512 << 10;
+    /// Up to this size, a result is read once for all peers. A fetch reads it three times for each.
+    private static final long MAX_ANNOUNCED_BYTES = 2 << 20;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
