@@ -30,6 +30,8 @@ public final class ChunkParser {
         builder.limitRowCount(maxRowCount, onBatchFull);
         LineCounter lines = new LineCounter(chunk);
         lineOfOffset = lines::findLine;
+        LineCounter allLines = new LineCounter(chunk);
+        builder.setProgressListener(allLines::countAhead);
         RejectedRow fatalError = null;
         try {
             builder.addRecords(records.start(), records.end());
@@ -40,7 +42,7 @@ public final class ChunkParser {
             fatalError = new RejectedRow(lines.findLine(offset), null, excerpt, exception.getMessage());
         }
         builder.finishBatch();
-        return ParseResult.of(lines.findLine(chunk.end()) - 1, builder.getRejections(), lineOfOffset, fatalError);
+        return ParseResult.of(allLines.findLine(chunk.end()) - 1, builder.getRejections(), lineOfOffset, fatalError);
     }
 
     /// Like [#parseChunk], for independent messages of any number of records each. Message `i` spans `offsets[i]` to

@@ -1,5 +1,6 @@
 package io.cinder.format;
 
+import io.cinder.format.convert.Tokenizer;
 import io.cinder.format.scan.ByteSearch;
 
 /// Maps offsets in a chunk to lines, so that the tokenizers need not count. Ascending offsets cost one pass in all. Not
@@ -14,6 +15,15 @@ final class LineCounter {
         this.chunk = chunk;
         lineDelimiter = chunk.plan().getOptions().csvSyntax().lineDelimiter();
         countedEnd = chunk.start();
+    }
+
+    /// Counts beyond the block that follows `offset`. This short loop brings the bytes into the CPU cache faster than
+    /// a tokenizer's loop would.
+    void countAhead(int offset) {
+        // A longer delimiter could straddle the end of the counted range.
+        if (lineDelimiter.length == 1) {
+            findLine(Math.min(offset + 2 * Tokenizer.BLOCK_BYTES, chunk.end()));
+        }
     }
 
     long findLine(int offset) {

@@ -6,6 +6,7 @@ import static io.cinder.format.RandomText.joinTokens;
 import static io.cinder.format.RandomText.pickOne;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Utf8;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.format.value.InvalidValueException;
@@ -73,6 +74,26 @@ class ConversionTest {
         assertThat(parsed.rejectedRowCount())
                 .isPositive()
                 .isEqualTo(texts.size() - parsed.rows().size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8, 15, 16, 300})
+    void keepsStringsDistinctThatDifferInOneByteOrInLength(int maxLengthBytes) {
+        Random random = new Random(maxLengthBytes);
+        List<String> texts = Stream.generate(() -> pickOne(random, "a", "\0", "\u00e9", "\\N")
+                        .repeat(1 + random.nextInt(17) + (random.nextInt(20) == 0 ? 256 : 0)))
+                .map(text -> random.nextInt(3) == 0 ? RandomText.mutateText(random, text, "b\0") : text)
+                .limit(10_000)
+                .toList();
+        InputPlan plan = createPlan(createColumns(DataType.INT, DataType.ofVarchar(maxLengthBytes)), "encoding=utf-8");
+
+        ParsedInput parsed = ParsedInput.parse(plan, "1,first\n1," + String.join("\n1,", texts));
+
+        assertThat(parsed.rows().stream().skip(1).map(List::getLast).toList())
+                .isEqualTo(texts.stream()
+                        .filter(text -> Utf8.encodedLength(text) <= maxLengthBytes)
+                        .map(text -> text.equals("\\N") ? null : text)
+                        .toList());
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.cinder.format.value.ValueCaster;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /// Builds one batch from ranges of one buffer, by alternating between the tokenizer and the column writers. Not
@@ -38,6 +39,7 @@ public final class BatchBuilder {
     private int internerCount;
     private int maxRowCount = Integer.MAX_VALUE;
     private Runnable onBatchFull = () -> {};
+    private IntConsumer onProgress = _ -> {};
 
     public BatchBuilder(
             Source source, List<Column> columns, ValueCaster caster, ColumnBatch batch, Workspace workspace) {
@@ -56,6 +58,11 @@ public final class BatchBuilder {
     public void limitRowCount(int maxRowCount, Runnable onBatchFull) {
         this.maxRowCount = maxRowCount;
         this.onBatchFull = onBatchFull;
+    }
+
+    /// Passes the offset of the last record of each block to `onProgress`, before the next block is read.
+    public void setProgressListener(IntConsumer onProgress) {
+        this.onProgress = onProgress;
     }
 
     /// Adds the records of a range that follows all earlier ranges.
@@ -139,6 +146,7 @@ public final class BatchBuilder {
             }
         }
         rowCount += blockRowCount;
+        onProgress.accept(rowOffsets[rowCount - 1]);
         table.clear(mapping.fieldCount());
     }
 
@@ -176,7 +184,7 @@ public final class BatchBuilder {
             case StringVector strings -> {
                 StringInterner interner = workspace.getInterner(internerCount++);
                 interner.reset(strings.getDictionary(), expectedRowCount);
-                yield new StringConverter(strings, interner);
+                yield new StringConverter(strings, interner, workspace.getStringKernel());
             }
             case Int128Vector decimals -> new WideDecimalConverter(decimals, separator);
             case LongVector longs ->

@@ -17,26 +17,25 @@ final class NumberKernel {
 
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = SPECIES.length();
-    /// The scratch arrays stay in the L1 cache.
-    private static final int STEP_ROW_COUNT = 512;
+
     private static final long MINUS_DIGIT = '-' ^ '0';
     private static final long INVALID_FLAG = 1L << 63;
     private static final long NEGATIVE_FLAG = 1L << 62;
     private static final long MAGNITUDE_BITS = NEGATIVE_FLAG - 1;
 
-    private final long[] lengths = new long[STEP_ROW_COUNT];
-    private final long[] lowWords = new long[STEP_ROW_COUNT];
-    private final long[] highWords = new long[STEP_ROW_COUNT];
+    private final long[] lengths = FieldWords.allocateArray();
+    private final long[] lowWords = FieldWords.allocateArray();
+    private final long[] highWords = FieldWords.allocateArray();
 
     /// Writes the unscaled values into `values`, and returns the number of deferred rows.
     int parseNumbers(FieldBlock block, long[] values, int scale, byte separator, long maxMagnitude) {
         int deferredCount = 0;
-        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += STEP_ROW_COUNT) {
-            int count = Math.min(block.rowCount() - firstRow, STEP_ROW_COUNT);
-            int maxLength = gatherWords(block, firstRow, count, Long.BYTES, lowWords);
+        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
+            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
+            FieldWords.gatherTrailingWords(block, firstRow, count, Long.BYTES, lengths, lowWords);
             parseWords(lowWords, count, 0, scale, separator);
-            if (maxLength > Long.BYTES) {
-                gatherWords(block, firstRow, count, 2 * Long.BYTES, highWords);
+            if (hasLongField(count)) {
+                FieldWords.gatherTrailingWords(block, firstRow, count, 2 * Long.BYTES, lengths, highWords);
                 parseWords(highWords, count, Long.BYTES, 0, separator);
                 addHighWords(count, Digits.getPowerOfTen(scale == 0 ? Long.BYTES : Long.BYTES - 1));
             }
@@ -47,20 +46,15 @@ final class NumberKernel {
         return deferredCount;
     }
 
-    /// Copies the word that starts `distance` bytes before each field's end, and returns the greatest field length.
-    private int gatherWords(FieldBlock block, int firstRow, int count, int distance, long[] words) {
-        byte[] buffer = block.buffer();
-        int[] bounds = block.bounds();
-        int index = block.firstIndex() + firstRow * block.rowStride();
-        int maxLength = 0;
-        for (int row = 0; row < count; row++, index += block.rowStride()) {
-            int end = bounds[index + 1];
-            int length = end - bounds[index] - 1;
-            lengths[row] = length;
-            words[row] = Words.readWord(buffer, Math.max(end - distance, 0));
-            maxLength = Math.max(maxLength, length);
+    private boolean hasLongField(int count) {
+        long matches = 0;
+        for (int row = 0; row < count; row += LANE_COUNT) {
+            matches |= LongVector.fromArray(SPECIES, lengths, row)
+                            .compare(VectorOperators.GT, Long.BYTES)
+                            .toLong()
+                    & ByteMasks.maskRange(row, count);
         }
-        return maxLength;
+        return matches != 0;
     }
 
     /// Replaces each word with its magnitude and flags. `laterBytes` of each field follow the word.

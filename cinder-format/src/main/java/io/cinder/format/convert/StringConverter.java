@@ -1,59 +1,87 @@
 package io.cinder.format.convert;
 
 import io.cinder.core.batch.StringVector;
+import io.cinder.format.scan.ByteMasks;
 import io.cinder.format.value.InvalidValueException;
 import io.cinder.format.value.ValueCaster;
+import org.jspecify.annotations.Nullable;
 
 /// Converts text without escape sequences to dictionary codes.
 final class StringConverter implements FastConverter {
     private final StringVector vector;
     private final StringInterner interner;
+    private final @Nullable StringKernel kernel;
     private final int maxLengthBytes;
 
-    StringConverter(StringVector vector, StringInterner interner) {
+    /// @param kernel null without the Vector API
+    StringConverter(StringVector vector, StringInterner interner, @Nullable StringKernel kernel) {
         this.vector = vector;
         this.interner = interner;
+        this.kernel = kernel;
         this.maxLengthBytes = vector.getType().precision();
     }
 
     @Override
     public int convertFields(FieldBlock block) {
         interner.reviewHitRate(block.firstRow());
-        byte[] buffer = block.buffer();
-        int[] codes = vector.getCodes();
+        return kernel == null ? convertEachField(block) : convertSteps(block, kernel);
+    }
+
+    private int convertEachField(FieldBlock block) {
         int deferredCount = 0;
-        interner.findCachedFields(block, codes);
-        int missCount = listMisses(block, codes);
-        for (int index = 0; index < missCount; index++) {
-            int row = block.deferredRows()[index];
-            int start = block.getStart(row);
-            int end = block.getEnd(row);
-            int code = StringInterner.INVALID_UTF8;
-            if (end >= 0 && end - start <= maxLengthBytes && !FieldTable.isNullMarker(buffer, start, end)) {
-                code = interner.internString(buffer, start, end - start);
-            }
-            codes[block.firstRow() + row] = code;
-            if (code < 0) {
+        for (int row = 0; row < block.rowCount(); row++) {
+            if (!convertField(block, row)) {
                 block.deferredRows()[deferredCount++] = row;
             }
         }
         return deferredCount;
     }
 
-    /// A separate loop, because a store whose address depends on a lookup would delay the loads of the next lookup.
-    private static int listMisses(FieldBlock block, int[] codes) {
-        int[] rows = block.deferredRows();
-        int missCount = 0;
-        for (int row = 0; row < block.rowCount(); row += Long.SIZE) {
-            long misses = 0;
-            for (int bit = Math.min(Long.SIZE, block.rowCount() - row) - 1; bit >= 0; bit--) {
-                misses = 2 * misses + (codes[block.firstRow() + row + bit] >>> 31);
-            }
-            for (; misses != 0; misses &= misses - 1) {
-                rows[missCount++] = row + Long.numberOfTrailingZeros(misses);
+    private int convertSteps(FieldBlock block, StringKernel kernel) {
+        int deferredCount = 0;
+        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
+            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
+            kernel.findFields(block, firstRow, count, interner, vector.getCodes());
+            for (int index = 0; index < count; index += Long.SIZE) {
+                long misses = kernel.matchMisses(index) & ByteMasks.maskRange(index, count);
+                if (misses != 0) {
+                    deferredCount = ByteMasks.appendPositions(
+                            convertMisses(block, kernel, firstRow, index, misses),
+                            firstRow + index,
+                            block.deferredRows(),
+                            deferredCount);
+                }
             }
         }
-        return missCount;
+        return deferredCount;
+    }
+
+    /// Returns the deferred ones of `misses`, which marks fields from `firstIndex` of the step at `firstRow`.
+    private long convertMisses(FieldBlock block, StringKernel kernel, int firstRow, int firstIndex, long misses) {
+        long deferred = misses & kernel.matchSpecialFields(firstIndex);
+        for (long remaining = misses & ~deferred; remaining != 0; remaining &= remaining - 1) {
+            int index = firstIndex + Long.numberOfTrailingZeros(remaining);
+            long head = kernel.getHead(index);
+            long tail = kernel.getTail(index);
+            // The tail of a long field is not ASCII.
+            if (StringInterner.isAscii(head | tail) && kernel.getLength(index) <= maxLengthBytes) {
+                vector.getCodes()[block.firstRow() + firstRow + index] = interner.internKey(head, tail);
+            } else if (!convertField(block, firstRow + index)) {
+                deferred |= Long.lowestOneBit(remaining);
+            }
+        }
+        return deferred;
+    }
+
+    private boolean convertField(FieldBlock block, int row) {
+        int start = block.getStart(row);
+        int end = block.getEnd(row);
+        if (end < 0 || end - start > maxLengthBytes || FieldTable.isNullMarker(block.buffer(), start, end)) {
+            return false;
+        }
+        int code = interner.internString(block.buffer(), start, end - start);
+        vector.getCodes()[block.firstRow() + row] = code;
+        return code != StringInterner.INVALID_UTF8;
     }
 
     /// Stores one value from a padded buffer.

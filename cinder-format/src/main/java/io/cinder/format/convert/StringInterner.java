@@ -14,16 +14,22 @@ import java.util.stream.IntStream;
 public final class StringInterner {
     public static final int INVALID_UTF8 = -1;
 
-    /// Two words hold the bytes and the length of a string up to this size, and so identify it.
-    private static final int MAX_SHORT_BYTES = 15;
+    /// Two words, the head and the tail, hold the bytes and the length of a string up to this size, and so identify it.
+    static final int MAX_SHORT_BYTES = 15;
+
+    static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+    static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+    static final long TAIL_MULTIPLIER = 0xC2B2_AE3D_27D4_EB4FL;
+    static final long NULL_MARKER_HEAD = '\\' | ('N' << Byte.SIZE);
+
+    /// No cached key has this tail.
+    static final long UNMATCHED_TAIL = -2;
     /// 128 KB of slots, which share the L2 cache with the other columns.
     private static final int MAX_SLOT_BITS = 16;
     private static final int SAMPLE_ROW_COUNT = 1_024;
-    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
-    private static final long TAIL_MULTIPLIER = 0xC2B2_AE3D_27D4_EB4FL;
+
     /// No short string has this tail, because its top byte would be the length.
     private static final long LONG_STRING_TAIL = -1;
-    private static final long NULL_MARKER_HEAD = '\\' | ('N' << Byte.SIZE);
 
     /// The bits of a short string's first and second word, by length.
     private static final long[] HEAD_MASKS = IntStream.rangeClosed(0, MAX_SHORT_BYTES)
@@ -61,42 +67,48 @@ public final class StringInterner {
         }
     }
 
-    /// Writes the code of each short field of a block that is cached, and -1 for the others.
-    ///
-    /// Hits, misses and NULLs alternate unpredictably, so the loop has no branch. It finds no `\N`, which is never
-    /// cached.
-    void findCachedFields(FieldBlock block, int[] codes) {
-        byte[] buffer = block.buffer();
-        for (int row = 0; row < block.rowCount(); row++) {
-            // A missing field has a negative start, and every field with a negative end has a negative length.
-            int start = Math.max(block.getStart(row), 0);
-            int length = block.getEnd(row) - start;
-            long head = readHead(buffer, start, length);
-            long tail = readTail(buffer, start, length);
-            int entry = slots[computeSlot(head, tail)];
-            long difference = (keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail) | (length & ~MAX_SHORT_BYTES);
-            codes[block.firstRow() + row] = (entry - 1) | (int) ((difference | -difference) >> 63);
+    int getHashShift() {
+        return hashShift;
+    }
+
+    /// Writes the code in each slot of `lookups` to `codes`, and replaces the slot with 0 if that is the key's code.
+    void findKeys(long[] heads, long[] tails, long[] lookups, int count, int[] codes, int codeOffset) {
+        for (int index = 0; index < count; index++) {
+            codes[codeOffset + index] = slots[(int) lookups[index]] - 1;
+        }
+        for (int index = 0; index < count; index++) {
+            int keyIndex = 2 * codes[codeOffset + index] + 2;
+            lookups[index] = (keys[keyIndex] ^ heads[index]) | (keys[keyIndex + 1] ^ tails[index]);
         }
     }
 
     /// Returns the code of a string in a padded buffer, or [#INVALID_UTF8].
     public int internString(byte[] buffer, int start, int length) {
-        if (length > MAX_SHORT_BYTES || !deduplicating) {
+        if (length > MAX_SHORT_BYTES) {
             return internLongString(buffer, start, length);
         }
         long head = readHead(buffer, start, length);
         long tail = readTail(buffer, start, length);
+        return isAscii(head | tail) || isValidUtf8(buffer, start, start + length)
+                ? internKey(head, tail)
+                : INVALID_UTF8;
+    }
+
+    /// Returns the code of a short string that is valid UTF-8.
+    int internKey(long head, long tail) {
+        if (!deduplicating) {
+            return addShortEntry(head, tail);
+        }
         int slot = computeSlot(head, tail);
         int entry = slots[slot];
         if (((keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail)) == 0) {
             return entry - 1;
         }
-        boolean ascii = ((head | tail) & Words.HIGH_BITS) == 0;
-        return cacheEntry(
-                slot,
-                head,
-                tail,
-                ascii ? addShortEntry(head, tail, length) : addEntry(buffer, start, length, head | tail));
+        return cacheEntry(slot, head, tail, addShortEntry(head, tail));
+    }
+
+    static boolean isAscii(long allBits) {
+        return (allBits & Words.HIGH_BITS) == 0;
     }
 
     private static long readHead(byte[] buffer, int start, int length) {
@@ -105,7 +117,7 @@ public final class StringInterner {
 
     private static long readTail(byte[] buffer, int start, int length) {
         return (Words.readWord(buffer, start + Long.BYTES) & TAIL_MASKS[length & MAX_SHORT_BYTES])
-                | ((long) length << 56);
+                | ((long) length << LENGTH_SHIFT);
     }
 
     private int computeSlot(long head, long tail) {
@@ -113,7 +125,8 @@ public final class StringInterner {
     }
 
     /// Writes two whole words, for which the dictionary's padding has room.
-    private int addShortEntry(long head, long tail, int length) {
+    private int addShortEntry(long head, long tail) {
+        int length = (int) (tail >>> LENGTH_SHIFT);
         int code = dictionary.getEntryCount();
         int offset = dictionary.getSizeBytes();
         dictionary.ensureCapacity(code + 1, offset + length);
@@ -153,7 +166,7 @@ public final class StringInterner {
 
     /// `allBits` is the OR of words that cover the string, which shows whether it is ASCII.
     private int addEntry(byte[] buffer, int start, int length, long allBits) {
-        boolean valid = (allBits & Words.HIGH_BITS) == 0 || isValidUtf8(buffer, start, start + length);
+        boolean valid = isAscii(allBits) || isValidUtf8(buffer, start, start + length);
         return valid ? dictionary.addEntry(buffer, start, length) : INVALID_UTF8;
     }
 

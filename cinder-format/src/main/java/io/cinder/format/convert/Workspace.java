@@ -2,6 +2,7 @@ package io.cinder.format.convert;
 
 import com.google.common.primitives.Ints;
 import io.cinder.core.batch.VectorSupport;
+import io.cinder.format.scan.ByteMasks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ public final class Workspace {
     private final FieldTable table = new FieldTable(FieldTable.BLOCK_BOUND_COUNT);
     private final List<StringInterner> interners = new ArrayList<>();
     private final @Nullable NumberKernel numberKernel = VectorSupport.IS_ENABLED ? new NumberKernel() : null;
+    private final @Nullable StringKernel stringKernel = VectorSupport.IS_ENABLED ? new StringKernel() : null;
     private int[] deferredRows = new int[0];
     private int[] rowOffsets = new int[0];
 
@@ -28,6 +30,11 @@ public final class Workspace {
         return numberKernel;
     }
 
+    @Nullable
+    StringKernel getStringKernel() {
+        return stringKernel;
+    }
+
     StringInterner getInterner(int index) {
         if (index == interners.size()) {
             interners.add(new StringInterner());
@@ -36,7 +43,8 @@ public final class Workspace {
     }
 
     int[] reserveDeferredRows(int rowCount) {
-        deferredRows = Ints.ensureCapacity(deferredRows, rowCount, rowCount);
+        // ByteMasks.appendPositions writes beyond its count.
+        deferredRows = Ints.ensureCapacity(deferredRows, rowCount + ByteMasks.BLOCK_BYTES, rowCount);
         return deferredRows;
     }
 

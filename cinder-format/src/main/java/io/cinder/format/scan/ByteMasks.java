@@ -37,9 +37,13 @@ public final class ByteMasks {
     }
 
     /// Appends the buffer offsets of the marked bytes to the first `count` elements of `positions`, and returns the new
-    /// count. It writes in groups of 12, beyond that count too, because a loop per bit would mispredict its exit.
+    /// count. It writes up to 16 elements beyond that count, because a loop per bit would mispredict its exit.
     public static int appendPositions(long mask, int offset, int[] positions, int count) {
         int newCount = count + Long.bitCount(mask);
+        if (VectorSupport.IS_ENABLED && VectorMatcher.IS_COMPRESS_FAST) {
+            VectorMatcher.writePositions(mask, offset, positions, count);
+            return newCount;
+        }
         int index = count;
         while (mask != 0) {
             for (int step = 0; step < POSITION_GROUP_SIZE; step++) {

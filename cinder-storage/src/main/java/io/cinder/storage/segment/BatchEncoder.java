@@ -54,15 +54,25 @@ public final class BatchEncoder {
         List<List<RowGroup>> tablets = new ArrayList<>();
         int start = 0;
         while (start < rowCount) {
-            long group = groups[rowOrder[start]];
-            int end = start + 1;
-            while (end < rowCount && groups[rowOrder[end]] == group) {
-                end++;
-            }
+            int end = findTabletEnd(start, rowCount);
             tablets.add(RowGroup.splitRows(sorted, start, end));
             start = end;
         }
         return tablets;
+    }
+
+    private int findTabletEnd(int start, int rowCount) {
+        int low = start + 1;
+        int high = rowCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (groups[rowOrder[middle]] == groups[rowOrder[start]]) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private EncodedSegment assembleSegment(TableSchema schema, PartitionIndexer partitions, List<RowGroup> rowGroups) {

@@ -1,12 +1,16 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.VectorSupport;
+import java.util.Arrays;
 
 /// Stores integers in a fixed number of bits each, least significant bit first.
 ///
 /// Every load or store moves one unaligned word, which holds 56 bits at any bit offset: four narrow values or one
 /// wide one. That avoids a branch per value.
 final class BitPacking {
+    /// The elements that [#packValues] needs after its values, to fill a vector.
+    static final int PADDING_COUNT = 16;
+
     private static final int WORD_CAPACITY_BITS = 56;
 
     private BitPacking() {}
@@ -21,15 +25,15 @@ final class BitPacking {
         return (count * bitWidth + 7) >>> 3;
     }
 
-    /// Writes `values[i] - base`. It overwrites the values and the three elements after them.
+    /// Writes `values[i] - base`. It overwrites the values and their padding.
     static void packValues(long[] values, int count, long base, int bitWidth, ByteWriter output) {
         int sizeBytes = getSizeBytes(count, bitWidth);
         byte[] bytes = output.reserveBytes(sizeBytes);
         int position = output.getPosition();
-        values[count] = base;
-        values[count + 1] = base;
-        values[count + 2] = base;
-        if (4 * bitWidth <= WORD_CAPACITY_BITS) {
+        Arrays.fill(values, count, count + PADDING_COUNT, base);
+        if (VectorSupport.IS_ENABLED && VectorBitPacker.supportsWidth(bitWidth)) {
+            VectorBitPacker.packValues(values, count, base, bitWidth, bytes, position);
+        } else if (4 * bitWidth <= WORD_CAPACITY_BITS) {
             packNarrowValues(values, count, base, bitWidth, bytes, position);
         } else if (bitWidth <= WORD_CAPACITY_BITS) {
             packWideValues(values, count, base, bitWidth, bytes, position);

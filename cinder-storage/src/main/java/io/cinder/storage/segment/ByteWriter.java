@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /// A growable, reusable output buffer. Not thread-safe.
 final class ByteWriter {
-    /// Kernels store whole words, so they may write this far past the bytes that they reserved.
-    private static final int SLACK_BYTES = 16;
+    /// Kernels store whole words or vectors, so they may write this far past the bytes that they reserved.
+    private static final int SLACK_BYTES = 64;
 
     private static final int MAX_VARINT_BYTES = 10;
 

@@ -35,7 +35,12 @@ final class ChunkWriter {
         }
         StringRanks ranks = sorted.stringRanks().get(columnIndex);
         int entryCount = vector instanceof StringVector strings
-                ? assignChunkCodes(strings.getCodes(), ranks, rows, firstValue, valueCount)
+                ? assignChunkCodes(
+                        ranks.rankRows(strings, sorted.batch().getRowCount()),
+                        ranks.getRankCount(),
+                        rows,
+                        firstValue,
+                        valueCount)
                 : 0;
         int writtenCount = 0;
         for (int start = from; start < to; start += Segment.BLOCK_ROW_COUNT) {
@@ -79,13 +84,13 @@ final class ChunkWriter {
     }
 
     /// Fills `chunkCodes` for rows that are not NULL, and returns the number of their distinct strings.
-    private int assignChunkCodes(int[] codes, StringRanks ranks, int[] rows, int start, int count) {
+    private int assignChunkCodes(int[] ranksByRow, int rankCount, int[] rows, int start, int count) {
         chunkCodes = ScratchArrays.ensureLength(chunkCodes, count);
-        int[] ranksByCode = ranks.getRanksByCode();
+
         for (int index = 0; index < count; index++) {
-            chunkCodes[index] = ranksByCode[codes[rows[start + index]]];
+            chunkCodes[index] = ranksByRow[rows[start + index]];
         }
-        return usedCodes.renumberCodes(chunkCodes, 0, count, ranks.getRankCount());
+        return usedCodes.renumberCodes(chunkCodes, 0, count, rankCount);
     }
 
     /// Starts the block at `firstRow` of the chunk, and returns the number of its rows that are not NULL.

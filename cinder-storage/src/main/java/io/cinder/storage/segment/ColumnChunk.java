@@ -139,16 +139,24 @@ public final class ColumnChunk {
         }
     }
 
-    /// Appends all strings of this chunk to `target` without keeping a decoded copy.
-    void appendDictionary(StringDictionary target, long[] scratch) {
+    int getDictionaryEntryCount() {
+        return bytes.length == 0
+                ? getDictionary().getEntryCount()
+                : new ByteReader(bytes, dictionaryPosition).readCount();
+    }
+
+    /// Appends all strings of this chunk to `target` without keeping a decoded copy, and returns the first one's code.
+    int appendDictionary(StringDictionary target, long[] scratch) {
+        int firstCode = target.getEntryCount();
         StringDictionary decoded = dictionary;
         if (decoded == null) {
             DictionaryCodec.readEntries(new ByteReader(bytes, dictionaryPosition), target, scratch);
-            return;
+        } else {
+            for (int code = 0; code < decoded.getEntryCount(); code++) {
+                target.copyEntry(decoded, code);
+            }
         }
-        for (int code = 0; code < decoded.getEntryCount(); code++) {
-            target.copyEntry(decoded, code);
-        }
+        return firstCode;
     }
 
     /// Decodes a block to `targetOffset`, where `target` has room and no NULL flags. Codes are raised by `codeOffset`.

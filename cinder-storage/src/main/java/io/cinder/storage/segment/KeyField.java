@@ -22,6 +22,16 @@ sealed interface KeyField {
         }
     }
 
+    /// The rank of a string among those of its column.
+    record Rank(int[] ranksByRow, int bitWidth) implements KeyField {
+        @Override
+        public void appendTo(long[] keys, int[] rows, int from, int to) {
+            for (int index = from; index < to; index++) {
+                keys[index] = (keys[index] << bitWidth) | ranksByRow[rows[index]];
+            }
+        }
+    }
+
     /// A value's distance from the column's minimum. A width of 64 is valid only as the first field of a word.
     record Offset(long[] values, long min, int bitWidth) implements KeyField {
         static Offset ofSigned(long[] values, int count) {

@@ -10,6 +10,7 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class MergeBuffer {
     private final ColumnBatch rows;
     private final boolean[] isDeferred;
     private final List<MergeBlock> blocks = new ArrayList<>();
+    private final IdentityHashMap<ColumnChunk, Integer> firstCodes = new IdentityHashMap<>();
     private final UsedCodes usedCodes = new UsedCodes();
     private final long[] scratch = PackedIntegers.allocateBlock();
     private final LongVector versions = new LongVector(Segment.VERSION_COLUMN.type(), Segment.BLOCK_ROW_COUNT);
@@ -59,6 +61,7 @@ final class MergeBuffer {
     void clear() {
         rows.clear();
         blocks.clear();
+        firstCodes.clear();
     }
 
     void addBlock(MergeBlock block) {
@@ -121,13 +124,18 @@ final class MergeBuffer {
 
     private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
         StringDictionary dictionary = target.getDictionary();
-        int firstCode = dictionary.getEntryCount();
-        if (chunk.getBlockCount() == 1) {
-            // The block uses every entry, so the dictionary is appended whole.
-            chunk.appendDictionary(dictionary, scratch);
-            chunk.decodeBlock(0, target, offset, firstCode, scratch);
-            return;
+        if (chunk.getDictionaryEntryCount() <= Segment.BLOCK_ROW_COUNT) {
+            // One block could use every entry, so the chunk's blocks share one copy of the whole dictionary.
+            int firstCode = firstCodes.computeIfAbsent(chunk, _ -> chunk.appendDictionary(dictionary, scratch));
+            chunk.decodeBlock(blockIndex, target, offset, firstCode, scratch);
+        } else {
+            decodeUsedStrings(chunk, blockIndex, target, offset);
         }
+    }
+
+    private void decodeUsedStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
+        StringDictionary dictionary = target.getDictionary();
+        int firstCode = dictionary.getEntryCount();
         chunk.decodeBlock(blockIndex, target, offset, 0, scratch);
         int end = offset + chunk.getRowCount(blockIndex);
         int nullCount = chunk.getNullCount(blockIndex);

@@ -22,7 +22,7 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
 
     /// Returns an array that [#write] can take with a full block in it.
     static long[] allocateBlock() {
-        return new long[Segment.BLOCK_ROW_COUNT + 3];
+        return new long[Segment.BLOCK_ROW_COUNT + BitPacking.PADDING_COUNT];
     }
 
     static PackedIntegers ofConstant(int count, long value) {

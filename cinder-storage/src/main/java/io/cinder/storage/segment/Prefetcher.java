@@ -18,7 +18,8 @@ final class Prefetcher {
             case LongVector longs -> sumWords(longs.getValues(), rowCount);
             case Int128Vector decimals ->
                 sumWords(decimals.getHighWords(), rowCount) + sumWords(decimals.getLowWords(), rowCount);
-            case StringVector strings -> sumCodes(strings.getCodes(), rowCount);
+            // Rows of strings are ranked in order before they are gathered.
+            case StringVector _ -> 0;
         };
     }
 
@@ -26,14 +27,6 @@ final class Prefetcher {
         long total = 0;
         for (int index = 0; index < count; index += CACHE_LINE_BYTES / Long.BYTES) {
             total += words[index];
-        }
-        return total;
-    }
-
-    private static long sumCodes(int[] codes, int count) {
-        long total = 0;
-        for (int index = 0; index < count; index += CACHE_LINE_BYTES / Integer.BYTES) {
-            total += codes[index];
         }
         return total;
     }

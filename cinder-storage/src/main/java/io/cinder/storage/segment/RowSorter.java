@@ -54,27 +54,30 @@ final class RowSorter {
         if (vector.mayHaveNulls()) {
             fields.add(new KeyField.NullFlag(vector.getNulls()));
         }
-        long[] leadingWords = switch (vector) {
-            case LongVector longs -> longs.getValues();
-            case Int128Vector decimals -> decimals.getHighWords();
-            case StringVector strings -> stringRanks.get(columnIndex).rankRows(strings, rowCount);
-        };
-        zeroNullRows(vector, leadingWords, rowCount);
-        fields.add(KeyField.Offset.ofSigned(leadingWords, rowCount));
-        if (vector instanceof Int128Vector decimals) {
-            zeroNullRows(vector, decimals.getLowWords(), rowCount);
-            fields.add(KeyField.Offset.ofUnsigned(decimals.getLowWords()));
+        switch (vector) {
+            case LongVector longs ->
+                fields.add(KeyField.Offset.ofSigned(zeroNullRows(vector, longs.getValues(), rowCount), rowCount));
+            case Int128Vector decimals -> {
+                fields.add(KeyField.Offset.ofSigned(zeroNullRows(vector, decimals.getHighWords(), rowCount), rowCount));
+                fields.add(KeyField.Offset.ofUnsigned(zeroNullRows(vector, decimals.getLowWords(), rowCount)));
+            }
+            case StringVector strings -> {
+                StringRanks ranks = stringRanks.get(columnIndex);
+                fields.add(new KeyField.Rank(
+                        ranks.rankRows(strings, rowCount), BitPacking.getBitWidth(ranks.getRankCount())));
+            }
         }
     }
 
     /// NULL rows must tie, so that later key columns order them.
-    private static void zeroNullRows(ColumnVector vector, long[] values, int rowCount) {
+    private static long[] zeroNullRows(ColumnVector vector, long[] values, int rowCount) {
         if (vector.mayHaveNulls()) {
             boolean[] nulls = vector.getNulls();
             for (int row = 0; row < rowCount; row++) {
                 values[row] = nulls[row] ? 0 : values[row];
             }
         }
+        return values;
     }
 
     private void sortRange(List<KeyField> fields, int firstField, int[] rowOrder, int from, int to) {

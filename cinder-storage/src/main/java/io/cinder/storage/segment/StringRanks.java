@@ -6,28 +6,47 @@ import io.cinder.core.batch.StringVector;
 /// Maps the codes of a dictionary to integers that sort like its strings. Reused from batch to batch; not thread-safe.
 final class StringRanks {
     private int[] codesByRank = new int[0];
-    private int[] ranksByCode = new int[0];
-    private long[] ranksByRow = new long[0];
+
+    /// Never empty, because NULL rows read its first element.
+    private int[] ranksByCode = new int[1];
+
+    private int[] ranksByRow = new int[0];
     private int rankCount;
+    private boolean hasRowRanks;
 
     void rankEntries(StringDictionary dictionary, DictionarySorter sorter) {
         codesByRank = ScratchArrays.ensureLength(codesByRank, dictionary.getEntryCount());
         ranksByCode = ScratchArrays.ensureLength(ranksByCode, dictionary.getEntryCount());
         rankCount = sorter.sortEntries(dictionary, codesByRank, ranksByCode);
+        hasRowRanks = false;
     }
 
-    /// Returns the rank of each row of a vector with the ranked dictionary. That of a NULL row is undefined.
-    long[] rankRows(StringVector vector, int rowCount) {
-        ranksByRow = ScratchArrays.ensureLength(ranksByRow, rowCount);
-        int[] codes = vector.getCodes();
-        int maxCode = vector.getDictionary().getEntryCount() - 1;
-        if (maxCode >= 0) {
-            for (int row = 0; row < rowCount; row++) {
-                // Clamping the undefined code of a NULL row is cheaper than a branch on its flag.
-                ranksByRow[row] = ranksByCode[Math.min(codes[row] & Integer.MAX_VALUE, maxCode)];
-            }
+    /// Returns the rank of each row of the vector with the ranked dictionary. That of a NULL row is 0.
+    ///
+    /// The first call computes them, so that they are still in the CPU cache when they are used.
+    int[] rankRows(StringVector vector, int rowCount) {
+        if (!hasRowRanks) {
+            hasRowRanks = true;
+            ranksByRow = ScratchArrays.ensureLength(ranksByRow, rowCount);
+            computeRowRanks(vector, rowCount);
         }
         return ranksByRow;
+    }
+
+    private void computeRowRanks(StringVector vector, int rowCount) {
+        int[] codes = vector.getCodes();
+        if (!vector.mayHaveNulls()) {
+            for (int row = 0; row < rowCount; row++) {
+                ranksByRow[row] = ranksByCode[codes[row]];
+            }
+            return;
+        }
+        boolean[] nulls = vector.getNulls();
+        for (int row = 0; row < rowCount; row++) {
+            // Masking the undefined code of a NULL row is cheaper than a branch on its flag.
+            int mask = (nulls[row] ? 1 : 0) - 1;
+            ranksByRow[row] = ranksByCode[codes[row] & mask] & mask;
+        }
     }
 
     int getRankCount() {

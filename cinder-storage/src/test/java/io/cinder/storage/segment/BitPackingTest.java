@@ -15,7 +15,8 @@ class BitPackingTest {
                 long[] expected = random.longs(count, -5, (1L << bitWidth) - 5).toArray();
                 var output = new ByteWriter();
                 output.writeByte(0);
-                BitPacking.packValues(Arrays.copyOf(expected, count + 3), count, -5, bitWidth, output);
+                BitPacking.packValues(
+                        Arrays.copyOf(expected, count + BitPacking.PADDING_COUNT), count, -5, bitWidth, output);
                 byte[] bytes = Arrays.copyOf(output.reserveBytes(0), output.getPosition() + random.nextInt(8, 80));
                 long[] actual = new long[count];
                 BitPacking.unpackValues(bytes, 1, count, -5, bitWidth, actual, 0);

@@ -1,0 +1,92 @@
+package io.cinder.format.convert;
+
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/// Looks up short fields in a [StringInterner], computing their keys and hashes with the Vector API. Holds only scratch
+/// arrays; not thread-safe.
+///
+/// Hits, misses and NULLs alternate unpredictably, so no loop has a branch.
+final class StringKernel {
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+    private static final int LANE_COUNT = SPECIES.length();
+
+    private final long[] lengths = FieldWords.allocateArray();
+    private final long[] heads = FieldWords.allocateArray();
+    private final long[] tails = FieldWords.allocateArray();
+
+    /// Each field's slot, and then the difference between its key and the cached one.
+    private final long[] lookups = FieldWords.allocateArray();
+
+    /// Writes the codes of the cached fields among `count` rows of a block.
+    void findFields(FieldBlock block, int firstRow, int count, StringInterner interner, int[] codes) {
+        FieldWords.gatherLeadingWords(block, firstRow, count, lengths, heads, tails);
+        computeKeys(count, interner.getHashShift());
+        interner.findKeys(heads, tails, lookups, count, codes, block.firstRow() + firstRow);
+    }
+
+    /// Marks those of the 64 fields from `index` on that are not cached.
+    long matchMisses(int index) {
+        long matches = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+            matches |= LongVector.fromArray(SPECIES, lookups, index + lane)
+                            .compare(VectorOperators.NE, 0)
+                            .toLong()
+                    << lane;
+        }
+        return matches;
+    }
+
+    /// Marks those of the 64 fields from `index` on that are `\N`, or have a negative end and so a negative length.
+    long matchSpecialFields(int index) {
+        long matches = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+            LongVector length = LongVector.fromArray(SPECIES, lengths, index + lane);
+            LongVector head = LongVector.fromArray(SPECIES, heads, index + lane);
+            matches |= head.eq(StringInterner.NULL_MARKER_HEAD)
+                            .and(length.eq(2))
+                            .or(length.lt(0))
+                            .toLong()
+                    << lane;
+        }
+        return matches;
+    }
+
+    int getLength(int index) {
+        return (int) lengths[index];
+    }
+
+    long getHead(int index) {
+        return heads[index];
+    }
+
+    long getTail(int index) {
+        return tails[index];
+    }
+
+    private void computeKeys(int count, int hashShift) {
+        LongVector allBits = LongVector.broadcast(SPECIES, -1);
+        for (int index = 0; index < count; index += LANE_COUNT) {
+            LongVector length = LongVector.fromArray(SPECIES, lengths, index);
+            // Shift counts wrap at 64, so this masks the head of a field under 8 bytes, and the tail of a longer one.
+            LongVector lastWordMask = allBits.lanewise(VectorOperators.LSHL, length.lanewise(VectorOperators.LSHL, 3))
+                    .lanewise(VectorOperators.XOR, allBits);
+            LongVector hasTail = length.lanewise(VectorOperators.LSHR, 3).and(1).neg();
+            LongVector head = LongVector.fromArray(SPECIES, heads, index).and(lastWordMask.or(hasTail));
+            LongVector tail = LongVector.fromArray(SPECIES, tails, index)
+                    .and(lastWordMask.and(hasTail))
+                    .or(length.lanewise(VectorOperators.LSHL, StringInterner.LENGTH_SHIFT))
+                    .blend(
+                            StringInterner.UNMATCHED_TAIL,
+                            length.and(~StringInterner.MAX_SHORT_BYTES).compare(VectorOperators.NE, 0));
+            head.intoArray(heads, index);
+            tail.intoArray(tails, index);
+            tail.mul(StringInterner.TAIL_MULTIPLIER)
+                    .add(head)
+                    .mul(StringInterner.HASH_MULTIPLIER)
+                    .lanewise(VectorOperators.LSHR, hashShift)
+                    .intoArray(lookups, index);
+        }
+    }
+}
