@@ -29,6 +29,7 @@ import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReadBindingRecords;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
+import io.cinder.protocol.publish.ReportReplicas;
 import io.cinder.protocol.publish.ResolvePendingParts;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.rpc.Empty;
@@ -83,6 +84,7 @@ final class FakeCoordinator {
         registerHandler(rpc, GetIncarnationNumber.class, _ -> new GetIncarnationNumber.Response(0));
         registerHandler(rpc, RegisterNode.class, this::registerNode);
         registerHandler(rpc, Heartbeat.class, this::handleHeartbeat);
+        registerHandler(rpc, ReportReplicas.class, _ -> Empty.INSTANCE);
         registerHandler(rpc, ReadNodeAssignments.class, this::readAssignments);
         registerHandler(rpc, ReadBindingRecords.class, this::readBindingRecords);
         registerHandler(rpc, ResolvePendingParts.class, this::resolveParts);
