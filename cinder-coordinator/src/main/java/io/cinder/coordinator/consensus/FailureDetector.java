@@ -5,6 +5,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Decides how long a member waits for silent peers before it causes an election. Confined to the event loop.
 ///
@@ -12,6 +15,7 @@ import java.util.Deque;
 /// own tasks are slow allows its peers as much time: it would be no better as the leader. It still votes after the
 /// usual timeout, so that it does not delay an election that a fast member starts.
 final class FailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final long MIN_TIMEOUT_NANOS = RaftTiming.HEARTBEAT_TIMEOUT.toNanos();
     /// Gives 4.8 s, which is below the time after which a node counts as dead.
     private static final int MAX_DOUBLING_COUNT = 3;
@@ -20,6 +24,9 @@ final class FailureDetector {
     private static final int TIMEOUT_PER_TASK_DURATION = 4;
     /// Longer than the gaps between the slow syncs of a saturated disk.
     private static final long MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /// Over a second of entries at the design rate. A task that applies more catches up, which its peers need not do.
+    private static final int MAX_CURRENT_ENTRY_COUNT = 128;
 
     private record SlowTask(long endNanos, long durationNanos) {}
 
@@ -33,8 +40,12 @@ final class FailureDetector {
         this.snapshotEntryCount = config.snapshotEntryCount();
     }
 
-    void recordTask(long durationNanos, boolean leaderKnown) {
-        if (TIMEOUT_PER_TASK_DURATION * durationNanos > MIN_TIMEOUT_NANOS) {
+    void recordTask(long durationNanos, long appliedEntryCount, boolean leaderKnown) {
+        if (TIMEOUT_PER_TASK_DURATION * durationNanos > MIN_TIMEOUT_NANOS
+                && appliedEntryCount <= MAX_CURRENT_ENTRY_COUNT) {
+            LOG.warn(
+                    "A Raft task took durationMillis={}, which can delay a failover",
+                    TimeUnit.NANOSECONDS.toMillis(durationNanos));
             slowTasks.add(new SlowTask(scheduler.getNanoTime(), durationNanos));
         }
         while (!slowTasks.isEmpty()

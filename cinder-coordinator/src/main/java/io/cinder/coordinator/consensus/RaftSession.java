@@ -60,6 +60,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     private LogPosition minimumPosition;
     private int loggedTerm;
+    private long previousAppliedIndex;
 
     /// When this member last answered a leader or supported a candidate, on the clock of [RaftTiming].
     private long lastContactMillis;
@@ -221,7 +222,9 @@ final class RaftSession implements RaftExecutor.Listener {
         if (!executor.isStopped()) {
             recordCommitIndex();
         }
-        detector.recordTask(durationNanos, node.getLeaderEndpoint() != null);
+        long appliedIndex = node.state().lastApplied();
+        detector.recordTask(durationNanos, appliedIndex - previousAppliedIndex, node.getLeaderEndpoint() != null);
+        previousAppliedIndex = appliedIndex;
         if (node.getLeaderEndpoint() != null && node.state().term() != loggedTerm) {
             loggedTerm = node.state().term();
             LOG.info("The leader of term={} is {}", loggedTerm, node.getLeaderEndpoint());
