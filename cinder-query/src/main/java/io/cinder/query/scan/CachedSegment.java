@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The entry of one segment in the [ChunkCache]. Thread-safe: a hit takes no lock, and the cache's lock guards changes.
@@ -33,10 +34,13 @@ final class CachedSegment {
     private final EntryTable<ColumnChunk> bulkChunks;
     private final EntryTable<ColumnChunk> selectiveChunks;
     private final EntryTable<ColumnVector> blocks;
+    private final EntryTable<Bounds> bounds;
     private final EntryTable<@Nullable RunIndex> indexes;
 
     private boolean isReleased;
     private volatile @Nullable VersionFilter lastFilter;
+
+    private record Bounds(long min, long max) {}
 
     /// @param blockIndex 0 for an entry that covers a whole chunk
     private record Entry<T extends @Nullable Object>(
@@ -52,6 +56,7 @@ final class CachedSegment {
         this.segment = segment;
         rowGroupCount = segment.getRowGroupCount();
         indexes = new EntryTable<>(/* isSelective= */ true);
+        bounds = new EntryTable<>(/* isSelective= */ true);
         blocks = new EntryTable<>(/* isSelective= */ true);
         selectiveChunks = new EntryTable<>(/* isSelective= */ true);
         bulkChunks = new EntryTable<>(/* isSelective= */ false);
@@ -123,6 +128,13 @@ final class CachedSegment {
         return block;
     }
 
+    /// Returns whether the minimum and maximum of a chunk exclude `condition`. They take less memory than an index.
+    boolean isOutsideBounds(int rowGroupIndex, Column column, RangeCondition condition, MemoryAccount chunkMemory) {
+        Entry<Bounds> entry = bounds.findEntry(rowGroupIndex, column, 0);
+        Bounds range = entry == null ? readBounds(rowGroupIndex, column, chunkMemory) : entry.value();
+        return condition.upper() < range.min() || condition.lower() > range.max();
+    }
+
     /// Returns null if the chunk does not qualify for an index.
     @Nullable
     RunIndex findRunIndex(int rowGroupIndex, Column column, MemoryAccount chunkMemory) {
@@ -147,8 +159,26 @@ final class CachedSegment {
     /// Like [#releaseEntries], for one kind of entries, which may be added again.
     long evictEntries(boolean isSelective) {
         return isSelective
-                ? indexes.clearEntries() + blocks.clearEntries() + selectiveChunks.clearEntries()
+                ? indexes.clearEntries()
+                        + bounds.clearEntries()
+                        + blocks.clearEntries()
+                        + selectiveChunks.clearEntries()
                 : bulkChunks.clearEntries();
+    }
+
+    private Bounds readBounds(int rowGroupIndex, Column column, MemoryAccount chunkMemory) {
+        ColumnChunk chunk = readChunk(rowGroupIndex, column, /* isSelective= */ false, chunkMemory::ensureSizeBytes);
+        var range = new Bounds(
+                IntStream.range(0, chunk.getBlockCount())
+                        .mapToLong(chunk::getMin)
+                        .min()
+                        .orElseThrow(),
+                IntStream.range(0, chunk.getBlockCount())
+                        .mapToLong(chunk::getMax)
+                        .max()
+                        .orElseThrow());
+        bounds.addEntry(rowGroupIndex, column, 0, range, ENTRY_OVERHEAD_BYTES);
+        return range;
     }
 
     /// Gives `strings` a dictionary of only the entries that its rows use, and returns the size of those.

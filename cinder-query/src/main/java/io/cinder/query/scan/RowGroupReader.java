@@ -77,12 +77,18 @@ final class RowGroupReader {
 
     /// The previous row group must have been read to its end.
     Operator openRowGroup(RowGroupQueue.RowGroup rowGroup) {
+        CachedSegment segment = rowGroup.segment();
         int startRow = 0;
         int endRow = Integer.MAX_VALUE;
         undecidedConditions.clear();
         for (RangeCondition condition : rangeConditions) {
-            RunIndex runs = rowGroup.segment()
-                    .findRunIndex(rowGroup.index(), columns.get(condition.columnIndex()), chunkMemory);
+            Column column = columns.get(condition.columnIndex());
+            // The only row group of a small segment spans nearly all keys.
+            if (segment.getRowGroupCount() > 1
+                    && segment.isOutsideBounds(rowGroup.index(), column, condition, chunkMemory)) {
+                return Operator.EMPTY;
+            }
+            RunIndex runs = segment.findRunIndex(rowGroup.index(), column, chunkMemory);
             if (runs == null) {
                 undecidedConditions.add(condition);
                 continue;
