@@ -57,7 +57,7 @@ record DayScenario(BenchContext context) {
                 var fileLoad = new TaskGroup()) {
             fileLoad.startTask(() -> loadFiles(files, fileTable));
             originNanos = verifier.recordHistory(
-                    historyPath, FaultKind.LEAVING_MAJORITY, context.options().getDuration());
+                    historyPath, FaultKind.LEAVING_MAJORITY, context.options().getDuration(), traffic::stop);
         }
         context.closeNodeConnections();
         fileTable.checkAllReplicas();

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 public record Verifier(
         VerifiedCluster cluster, long seed, @Nullable String kafkaBrokers, PrintWriter progressOutput) {
     /// Returns the `System.nanoTime` from which the times in the history count.
-    public long recordHistory(Path path, List<FaultKind> faultKinds, Duration duration) {
+    ///
+    /// @param afterFaults runs once the faults and clients have ended, before the final reads
+    public long recordHistory(Path path, List<FaultKind> faultKinds, Duration duration, Runnable afterFaults) {
         try (var history = new HistoryFile(path);
                 var client = new CinderClient(cluster.clientConfig())) {
             client.executeStatement(null, "CREATE DATABASE " + VerifyBatch.DATABASE);
@@ -31,14 +33,15 @@ public record Verifier(
                     VerifyBatch.DATABASE,
                     VerifyBatch.formatCreateTable(
                             cluster.clientConfig().nodeUrls().size()));
-            runWorkloads(new VerifyContext(cluster, history), faultKinds, duration);
+            runWorkloads(new VerifyContext(cluster, history), faultKinds, duration, afterFaults);
             return history.getOriginNanos();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
     }
 
-    private void runWorkloads(VerifyContext context, List<FaultKind> faultKinds, Duration duration) {
+    private void runWorkloads(
+            VerifyContext context, List<FaultKind> faultKinds, Duration duration, Runnable afterFaults) {
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         try {
@@ -50,6 +53,7 @@ public record Verifier(
                 workloads.addFirst(new KafkaWorkload(context, kafkaBrokers));
             }
             runUnderFaults(context, workloads, faultKinds, duration);
+            afterFaults.run();
             readers.readFinalState();
         } catch (CinderException | UncheckedIOException failure) {
             context.recordEvent(

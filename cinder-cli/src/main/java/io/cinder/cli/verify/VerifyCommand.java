@@ -101,13 +101,14 @@ public final class VerifyCommand extends BaseCommand {
     private boolean verifyExistingCluster() throws IOException {
         checkArgument(historyPath != null, "--dir and --url need --history");
         var cluster = new VerifiedCluster(connection.createClientConfig(), connection.openLocalCluster());
-        new Verifier(cluster, seed, kafkaBrokers, getOutput()).recordHistory(historyPath, faultKinds, duration);
+        new Verifier(cluster, seed, kafkaBrokers, getOutput())
+                .recordHistory(historyPath, faultKinds, duration, () -> {});
         return checkHistory(historyPath);
     }
 
     private boolean verifyCluster(LocalCluster cluster, Path path) {
         new Verifier(VerifiedCluster.of(cluster), seed, kafkaBrokers, getOutput())
-                .recordHistory(path, faultKinds, duration);
+                .recordHistory(path, faultKinds, duration, () -> {});
         cluster.killAll();
         return checkHistory(path);
     }
