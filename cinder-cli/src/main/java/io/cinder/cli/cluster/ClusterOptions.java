@@ -37,7 +37,7 @@ public final class ClusterOptions {
     @Option(
             names = "--small-footprint",
             description =
-                    "Give each node a heap of at most 128 MiB, few threads and shared classes, so that hundreds fit on one machine.")
+                    "Give each node a heap of at most 112 MiB, few threads and shared classes, so that hundreds fit on one machine.")
     public boolean smallFootprint;
 
     @Option(

@@ -23,10 +23,16 @@ final class JvmOptions {
             "-XX:ReservedCodeCacheSize=32m",
             // The heap starts small and shrinks again, so only the nodes that need a large one have it.
             "-Xms32m",
-            "-Xmn16m",
+            "-Xmn8m",
             "-XX:MinHeapFreeRatio=25",
             "-XX:MaxHeapFreeRatio=35",
             "-XX:-ShrinkHeapInSteps",
+            "-XX:MarkSweepDeadRatio=0",
+            "-XX:SoftRefLRUPolicyMSPerMB=0",
+            // One arena with chunks of 1 MiB, where Netty's default allocator takes about 10 MiB.
+            "-Dio.netty.allocator.type=pooled",
+            "-Dio.netty.allocator.numDirectArenas=1",
+            "-Dio.netty.allocator.maxOrder=7",
             "-XX:TrimNativeHeapInterval=10000",
             "-XX:+UnlockDiagnosticVMOptions",
             // Mapping the class archive at a random address would give each process a private copy of it.
@@ -35,7 +41,7 @@ final class JvmOptions {
     private static final List<String> QUERY_NODE_FLAGS =
             List.of("-Xmx512m", "-Xms128m", "-Xmn64m", "-XX:TieredStopAtLevel=4", "-XX:ReservedCodeCacheSize=128m");
 
-    private static final int SMALL_HEAP_MEBIBYTES = 128;
+    private static final int SMALL_HEAP_MEBIBYTES = 112;
     private static final int MIN_NODE_HEAP_MEBIBYTES = 512;
     private static final int MAX_NODE_HEAP_MEBIBYTES = 8192;
     private static final int MIN_REGION_COUNT = 128;
@@ -52,6 +58,9 @@ final class JvmOptions {
     /// Returns the contents of an argument file for the `java` launcher.
     static String formatArgumentFile(ClusterFile.Entry process, ClusterOptions options, Path clusterDirectory) {
         List<String> flags = new ArrayList<>(readCommonFlags());
+        if (System.getProperty("os.name").equals("Linux")) {
+            flags.add("-XX:+UseTransparentHugePages");
+        }
         if (process.role() == ProcessRole.COORDINATOR) {
             flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
         } else if (options.smallFootprint) {
@@ -97,9 +106,6 @@ final class JvmOptions {
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
         flags.add("-XX:G1HeapRegionSize=" + regionMebibytes + "m");
         flags.add("-XX:MaxNewSize=" + Math.min(heapMebibytes / 8, MAX_YOUNG_MEBIBYTES) + "m");
-        if (System.getProperty("os.name").equals("Linux")) {
-            flags.add("-XX:+UseTransparentHugePages");
-        }
         int processorShare =
                 Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
         flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));
