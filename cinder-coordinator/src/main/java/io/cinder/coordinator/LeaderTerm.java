@@ -155,8 +155,9 @@ final class LeaderTerm {
         return routineTasks.listTasks();
     }
 
-    private int countRunningTransactions() {
-        return state.transactions().getTransactions().size() + reservations.countDeferredTransactions();
+    private CommandBatcher.RunningTransactions countRunningTransactions() {
+        return new CommandBatcher.RunningTransactions(
+                state.transactions().getTransactions().size(), reservations.countDeferredTransactions());
     }
 
     private void schedulePass(LeaderTask task) {

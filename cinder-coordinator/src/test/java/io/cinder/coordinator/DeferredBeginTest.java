@@ -17,7 +17,11 @@ import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.twophase.BeginTwoPhase;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeferredBeginTest {
@@ -48,6 +52,22 @@ class DeferredBeginTest {
         assertThat(cluster.call(original)).isInstanceOf(CommitTransaction.LabelCommitted.class);
         assertThat(isClosed(original)).isTrue();
         assertThat(cluster.readVersions(table, 0)).containsExactly(2);
+    }
+
+    @Test
+    void commitsOverlappingPushesInOneEntryAfterAnIdlePeriod() {
+        List<BeginAndCommit> pushes =
+                Stream.of("a", "b", "c", "d", "e", "f").map(this::reservePush).toList();
+        cluster.simulation.runFor(Duration.ofMillis(20));
+        List<CompletableFuture<CommitTransaction.Response>> responses = new ArrayList<>();
+        for (BeginAndCommit push : pushes) {
+            responses.add(cluster.client.call(push, CoordinatorFixture.TIMEOUT));
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(responses.stream().map(cluster.simulation::await).distinct())
+                .singleElement()
+                .isInstanceOf(CommitTransaction.Committed.class);
     }
 
     @Test

@@ -15,14 +15,16 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /// Packs concurrent commands into shared log entries, for one term as leader. Confined to the event loop.
 ///
 /// Commands accumulate while earlier entries are being replicated. An entry costs every member an fsync and several
-/// messages, so entries are also spaced while other transactions run. A lone client is never delayed.
+/// messages, so entries are also spaced while other transactions run, and wait for the pushes that are about to
+/// commit. Clients that share an entry then send their next pushes together, which share their fsyncs on the nodes too.
+/// A lone client is never delayed.
 public final class CommandBatcher {
     /// Enough to overlap one entry's fsync with the next ones' transfer, and few enough to batch under load.
     private static final int MAX_ENTRIES_IN_FLIGHT = 4;
@@ -33,18 +35,21 @@ public final class CommandBatcher {
     /// Over 10 s of commands at the design rate; their callers would time out anyway.
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
-    /// The least time between entries for each further open transaction, whose commit may share the next entry.
-    private static final long INTERVAL_MILLIS_PER_TRANSACTION = 2;
+    /// The delay for each further transaction, whose commit may share the next entry.
+    private static final long DELAY_NANOS_PER_TRANSACTION = 2_000_000;
 
     /// Limits a busy group to about 100 entries a second, and adds at most 10 ms to a push.
     private static final int MAX_COUNTED_TRANSACTIONS = 5;
+
+    /// @param deferredCount the pushes whose begin is not logged yet; they started recently, and are about to commit
+    public record RunningTransactions(int openCount, int deferredCount) {}
 
     private record Submission(byte[] encodedCommand, CompletableFuture<Object> response) {}
 
     private final Environment environment;
     private final ReplicatedLog log;
     private final CommandProcessor processor;
-    private final IntSupplier runningTransactionCount;
+    private final Supplier<RunningTransactions> runningTransactions;
     private final long startIndex;
     private final long startNanos;
     private final long startLogTimeMillis;
@@ -59,14 +64,14 @@ public final class CommandBatcher {
             Environment environment,
             ReplicatedLog log,
             CommandProcessor processor,
-            IntSupplier runningTransactionCount) {
+            Supplier<RunningTransactions> runningTransactions) {
         this.environment = environment;
         this.log = log;
         this.processor = processor;
         this.startIndex = processor.getStore().getLogIndex();
         this.startNanos = environment.scheduler().getNanoTime();
         this.lastAppendNanos = startNanos;
-        this.runningTransactionCount = runningTransactionCount;
+        this.runningTransactions = runningTransactions;
         this.startLogTimeMillis = processor.getStore().getLogTimeMillis();
     }
 
@@ -104,12 +109,18 @@ public final class CommandBatcher {
     }
 
     private Duration computeFlushDelay() {
-        int runningCount = runningTransactionCount.getAsInt();
+        RunningTransactions running = runningTransactions.get();
+        int runningCount = running.openCount() + running.deferredCount();
         if (queue.size() >= runningCount) {
             return Duration.ZERO;
         }
-        return Duration.ofMillis(INTERVAL_MILLIS_PER_TRANSACTION * Math.min(runningCount - 1, MAX_COUNTED_TRANSACTIONS))
-                .minusNanos(environment.scheduler().getNanoTime() - lastAppendNanos);
+        long elapsedNanos = environment.scheduler().getNanoTime() - lastAppendNanos;
+        return Duration.ofNanos(
+                Math.max(computeDelayNanos(runningCount) - elapsedNanos, computeDelayNanos(running.deferredCount())));
+    }
+
+    private static long computeDelayNanos(int transactionCount) {
+        return DELAY_NANOS_PER_TRANSACTION * Math.clamp(transactionCount - 1L, 0, MAX_COUNTED_TRANSACTIONS);
     }
 
     private void flushQueue() {
