@@ -33,7 +33,7 @@
       <resource>
         <directory>../bin</directory>
         <includes>
-          <include>server-jvm.options</include>
+          <include>*-jvm.options</include>
         </includes>
       </resource>
     </resources>

@@ -57,11 +57,12 @@ final class JvmOptions {
 
     /// Returns the contents of an argument file for the `java` launcher.
     static String formatArgumentFile(ClusterFile.Entry process, ClusterOptions options, Path clusterDirectory) {
-        List<String> flags = new ArrayList<>(readCommonFlags());
+        List<String> flags = new ArrayList<>(readFlags("server-jvm.options"));
         if (System.getProperty("os.name").equals("Linux")) {
             flags.add("-XX:+UseTransparentHugePages");
         }
         if (process.role() == ProcessRole.COORDINATOR) {
+            flags.addAll(readFlags("coordinator-jvm.options"));
             flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
         } else if (options.smallFootprint) {
             flags.addAll(SMALL_FOOTPRINT_FLAGS);
@@ -78,10 +79,10 @@ final class JvmOptions {
         return flags.stream().map(JvmOptions::formatLine).collect(Collectors.joining());
     }
 
-    /// Reads `bin/server-jvm.options`, which the build copies into the jar.
-    private static List<String> readCommonFlags() {
+    /// Reads a file that the build copies from `bin` into the jar.
+    private static List<String> readFlags(String fileName) {
         try {
-            return Resources.readLines(Resources.getResource(JvmOptions.class, "/server-jvm.options"), UTF_8).stream()
+            return Resources.readLines(Resources.getResource(JvmOptions.class, "/" + fileName), UTF_8).stream()
                     .filter(line -> line.startsWith("-"))
                     .toList();
         } catch (IOException failure) {
