@@ -1,5 +1,7 @@
 package io.cinder.coordinator.publish;
 
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
@@ -11,8 +13,6 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /// The bindings of one commit and their holders at that time, from which each node's event is derived on demand.
 ///
@@ -31,7 +31,7 @@ final class PackedCommit {
     PackedCommit(TransactionId transactionId, List<VersionBinding> bindings, List<TabletPlacement> placements) {
         this.transactionId = transactionId;
         var fields = LongBuffer.allocate(FIELD_COUNT * bindings.size());
-        LongStream.Builder unsortedReplicas = LongStream.builder();
+        ImmutableLongArray.Builder unsortedReplicas = ImmutableLongArray.builder(fields.capacity());
         for (int index = 0; index < bindings.size(); index++) {
             TabletManifest manifest = bindings.get(index).manifest();
             fields.put(manifest.tabletId().value())
@@ -49,10 +49,13 @@ final class PackedCommit {
 
     /// Returns each holder once.
     int[] getNodeIds() {
-        return IntStream.range(0, replicas.length)
-                .filter(index -> index == 0 || getNodeId(index) != getNodeId(index - 1))
-                .map(this::getNodeId)
-                .toArray();
+        ImmutableIntArray.Builder nodeIds = ImmutableIntArray.builder();
+        for (int index = 0; index < replicas.length; index++) {
+            if (index == 0 || getNodeId(index) != getNodeId(index - 1)) {
+                nodeIds.add(getNodeId(index));
+            }
+        }
+        return nodeIds.build().toArray();
     }
 
     int getSizeBytes() {

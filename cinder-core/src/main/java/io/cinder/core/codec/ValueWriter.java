@@ -9,8 +9,8 @@ import java.util.List;
 
 /// The output of one encoding: a growing array, and the large buffers that belong between its bytes.
 public final class ValueWriter {
-    /// Below this size, a copy costs less than another element of a gathering write.
-    private static final int MIN_SHARED_BUFFER_BYTES = 4096;
+    /// Below this size, copying a buffer, again whenever the array grows, costs less than the objects that refer to it.
+    private static final int MIN_SHARED_BUFFER_BYTES = 512;
     private static final int MAX_VARINT_BYTES = 10;
 
     private record SharedBuffer(int offset, ByteBuffer buffer) {}

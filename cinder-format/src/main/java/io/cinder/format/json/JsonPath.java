@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// A path to one value, such as `$.items[0].sku` or `$['unit price']`.
@@ -40,12 +39,15 @@ public record JsonPath(List<Step> steps) {
 
     /// Returns one spelling for all equal paths. Fingerprints depend on it, so it must never change.
     public String getCanonicalForm() {
-        return steps.stream()
-                .map(step -> switch (step) {
-                    case Key(String name) -> "." + name.length() + ":" + name;
-                    case Index(int value) -> "[" + value + "]";
-                })
-                .collect(Collectors.joining("", "$", ""));
+        var form = new StringBuilder("$");
+        for (Step step : steps) {
+            form.append(
+                    switch (step) {
+                        case Key(String name) -> "." + name.length() + ":" + name;
+                        case Index(int value) -> "[" + value + "]";
+                    });
+        }
+        return form.toString();
     }
 
     private static Step parseStep(Matcher matcher) {

@@ -68,7 +68,10 @@ public final class ChunkReader implements AutoCloseable {
     }
 
     private int copyInput(List<ByteBuffer> input, TaskWorkspace workspace, int start) {
-        int sizeBytes = input.stream().mapToInt(ByteBuffer::remaining).sum();
+        int sizeBytes = 0;
+        for (ByteBuffer fragment : input) {
+            sizeBytes += fragment.remaining();
+        }
         ByteBuffer target =
                 ByteBuffer.wrap(workspace.ensureCapacity(incompleteRecord.length + sizeBytes), start, sizeBytes);
         input.forEach(target::put);

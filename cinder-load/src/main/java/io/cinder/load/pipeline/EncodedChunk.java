@@ -11,10 +11,10 @@ public record EncodedChunk(ParseResult parseResult, List<EncodedSegment> segment
 
     /// Returns the row counts. The input size is 0.
     public LoadCounters countRows() {
-        return new LoadCounters(
-                segments.stream().mapToLong(EncodedSegment::rowCount).sum(),
-                parseResult.rejectedRowCount(),
-                unselectedRowCount,
-                0);
+        long rowCount = 0;
+        for (EncodedSegment segment : segments) {
+            rowCount += segment.rowCount();
+        }
+        return new LoadCounters(rowCount, parseResult.rejectedRowCount(), unselectedRowCount, 0);
     }
 }

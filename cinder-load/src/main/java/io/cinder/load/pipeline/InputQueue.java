@@ -24,6 +24,7 @@ public final class InputQueue {
     private final Queue<Fragment> fragments = new ArrayDeque<>();
     private long queuedBytes;
     private long requestedBytes;
+    private long addedBytes;
     private long takenBytes;
     private @Nullable Runnable onAvailable;
     private boolean paused = true;
@@ -47,8 +48,10 @@ public final class InputQueue {
         }
         var fragment = new Fragment(bytes, onRelease);
         fragments.add(fragment);
+        addedBytes += bytes.remaining();
         queuedBytes += fragment.getMemoryBytes();
-        paused = queuedBytes >= requestedBytes + PREFETCH_BYTES;
+        // After the last declared byte, a pause would only delay the end of the input by two thread switches.
+        paused = queuedBytes >= requestedBytes + PREFETCH_BYTES && addedBytes != declaredBytes.orElse(Long.MAX_VALUE);
         notifyConsumer();
         return !paused;
     }

@@ -287,10 +287,13 @@ final class PrepareRound {
             return false;
         }
         releaseResources();
-        result.complete(destinations.values().stream()
-                .filter(destination -> !destination.acknowledgedIndexes.isEmpty())
-                .map(PrepareDestination::getAcknowledgement)
-                .toList());
+        List<Acknowledgement> acknowledgements = new ArrayList<>();
+        for (PrepareDestination destination : destinations.values()) {
+            if (!destination.acknowledgedIndexes.isEmpty()) {
+                acknowledgements.add(destination.getAcknowledgement());
+            }
+        }
+        result.complete(acknowledgements);
         return true;
     }
 

@@ -104,7 +104,11 @@ final class TabletRouter {
     }
 
     List<TabletManifest> getManifests() {
-        return parts.values().stream().map(TabletPart::getManifest).toList();
+        List<TabletManifest> manifests = new ArrayList<>(parts.size());
+        for (TabletPart part : parts.values()) {
+            manifests.add(part.getManifest());
+        }
+        return manifests;
     }
 
     /// Adopts the current placement of the touched tablets. A tablet that no longer exists makes the commit abort.

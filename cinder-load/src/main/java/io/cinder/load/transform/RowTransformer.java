@@ -1,5 +1,6 @@
 package io.cinder.load.transform;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.error.CinderException;
@@ -207,7 +208,6 @@ public final class RowTransformer {
     }
 
     private ColumnBatch selectTableColumns() {
-        return new ColumnBatch(
-                plan.outputIndexes().stream().map(rows::getVector).toList(), rows.getRowCount());
+        return new ColumnBatch(List.copyOf(Lists.transform(plan.outputIndexes(), rows::getVector)), rows.getRowCount());
     }
 }

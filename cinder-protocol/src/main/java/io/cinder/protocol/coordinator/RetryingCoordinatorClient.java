@@ -2,6 +2,7 @@ package io.cinder.protocol.coordinator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
@@ -176,7 +177,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     private void recordAnswer(LeaderRoute route, PendingCall<?> call, long sendNanos) {
         // A replaced leader that is cut off from its peers still answers heartbeats.
         if (route.equals(leaderRoute)
-                && (call.needsQuorum() || pendingCalls.stream().noneMatch(PendingCall::needsQuorum))) {
+                && (call.needsQuorum() || !Iterables.any(pendingCalls, PendingCall::needsQuorum))) {
             lastAnswerNanos = scheduler.getNanoTime();
             peakLatencyNanos = Math.max(lastAnswerNanos - sendNanos, (long) (PEAK_LATENCY_DECAY * peakLatencyNanos));
         }

@@ -2,6 +2,7 @@ package io.cinder.protocol.metadata;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import java.util.List;
 import java.util.Optional;
@@ -13,9 +14,12 @@ public record Catalog(long version, List<DatabaseDescriptor> databases, List<Tab
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of());
 
     public Optional<DatabaseDescriptor> findDatabase(String name) {
-        return databases.stream()
-                .filter(database -> database.name().equalsIgnoreCase(name))
-                .findFirst();
+        for (DatabaseDescriptor database : databases) {
+            if (database.name().equalsIgnoreCase(name)) {
+                return Optional.of(database);
+            }
+        }
+        return Optional.empty();
     }
 
     public DatabaseDescriptor getDatabase(String name) {
@@ -39,11 +43,14 @@ public record Catalog(long version, List<DatabaseDescriptor> databases, List<Tab
     }
 
     public Optional<TableDescriptor> findTable(String databaseName, String tableName) {
-        return findDatabase(databaseName)
-                .flatMap(database -> tables.stream()
-                        .filter(table -> table.databaseId().equals(database.id())
-                                && table.getName().equalsIgnoreCase(tableName))
-                        .findFirst());
+        DatabaseId databaseId =
+                findDatabase(databaseName).map(DatabaseDescriptor::id).orElse(null);
+        for (TableDescriptor table : tables) {
+            if (table.databaseId().equals(databaseId) && table.getName().equalsIgnoreCase(tableName)) {
+                return Optional.of(table);
+            }
+        }
+        return Optional.empty();
     }
 
     public Optional<TableDescriptor> findTable(TableId tableId) {

@@ -19,9 +19,13 @@ public record UserAccount(String name, String passwordHash, List<Grant> grants) 
 
     /// A name of [Grant#ALL] asks for the privilege on the whole database or cluster.
     public boolean hasPrivilege(Privilege privilege, String databaseName, String tableName) {
-        return grants.stream()
-                .filter(grant -> grant.privilege() == privilege || grant.privilege() == Privilege.ADMIN)
-                .anyMatch(grant -> grant.coversTable(databaseName, tableName));
+        for (Grant grant : grants) {
+            if ((grant.privilege() == privilege || grant.privilege() == Privilege.ADMIN)
+                    && grant.coversTable(databaseName, tableName)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /// Returns whether the user has a privilege on the database or on one of its tables.

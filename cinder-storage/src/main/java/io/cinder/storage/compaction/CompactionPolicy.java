@@ -4,7 +4,7 @@ import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
@@ -47,8 +47,21 @@ final class CompactionPolicy {
         if (countMergeableSegments(candidates) < Math.max(minFanIn, segmentCountLimit - minFanIn)) {
             return List.of();
         }
-        candidates.sort(Comparator.comparingLong(CompactionPolicy::getMeanSegmentBytes));
-        return List.copyOf(candidates.subList(0, chooseInputCount(candidates, minFanIn)));
+        List<Rowset> sorted = sortBySegmentSize(candidates);
+        return List.copyOf(sorted.subList(0, chooseInputCount(sorted, minFanIn)));
+    }
+
+    /// Sorts packed keys, because all callers of `List.sort` share its compiled code, which each new comparator
+    /// invalidates.
+    private static List<Rowset> sortBySegmentSize(List<Rowset> rowsets) {
+        long[] keys = new long[rowsets.size()];
+        Arrays.setAll(keys, index -> getMeanSegmentBytes(rowsets.get(index)) * keys.length + index);
+        Arrays.sort(keys);
+        List<Rowset> sorted = new ArrayList<>(keys.length);
+        for (long key : keys) {
+            sorted.add(rowsets.get((int) (key % keys.length)));
+        }
+        return sorted;
     }
 
     /// Splits the segments of one compaction into merges within the limits on fan-in, size and memory.

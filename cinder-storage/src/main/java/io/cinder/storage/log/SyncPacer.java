@@ -9,7 +9,7 @@ import java.time.Duration;
 /// outstanding at once. The appends of a lone client never overlap, so it never waits.
 final class SyncPacer {
     /// About the time of a sync, which an append would otherwise often wait for.
-    private static final Duration DELAY_PER_APPEND = Duration.ofMillis(1);
+    private static final long DELAY_NANOS_PER_APPEND = 1_000_000;
 
     /// Adds at most 5 ms to a push.
     private static final int MAX_COUNTED_APPENDS = 5;
@@ -41,6 +41,6 @@ final class SyncPacer {
     Duration computeDelay(int queuedCount, long queuedBytes) {
         return queuedCount >= peakCount || queuedBytes >= MAX_DELAYED_BYTES
                 ? Duration.ZERO
-                : DELAY_PER_APPEND.multipliedBy(Math.min(peakCount - 1, MAX_COUNTED_APPENDS));
+                : Duration.ofNanos(DELAY_NANOS_PER_APPEND * Math.min(peakCount - 1, MAX_COUNTED_APPENDS));
     }
 }

@@ -38,7 +38,7 @@ public final class PublishSubscriber {
     private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(50);
 
     /// Keeps all nodes together within 4,000 rounds a second, because each costs a coordinator two system calls.
-    private static final Duration ROUND_DELAY_PER_NODE = Duration.ofNanos(250_000);
+    private static final long ROUND_DELAY_NANOS_PER_NODE = 250_000;
     /// So many prepares also end the delay, because a larger batch would add a burst of segments to a hot replica.
     private static final int MAX_PREPARES_PER_ROUND = 16;
 
@@ -282,7 +282,7 @@ public final class PublishSubscriber {
     }
 
     private Duration getRoundDelay() {
-        return Comparators.max(MIN_ROUND_DELAY, ROUND_DELAY_PER_NODE.multipliedBy(nodeCount.getAsInt()));
+        return Comparators.max(MIN_ROUND_DELAY, Duration.ofNanos(ROUND_DELAY_NANOS_PER_NODE * nodeCount.getAsInt()));
     }
 
     /// Runs a callback only if the phase has not changed meanwhile.

@@ -1,7 +1,5 @@
 package io.cinder.storage.replica;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.hash.Hashing;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// This node's copy of one tablet: rowsets with disjoint versions. It belongs to the event loop.
@@ -164,11 +163,7 @@ public final class Replica {
             addRowset(rowset);
             return;
         }
-        for (Rowset existing : getRowsets()) {
-            if (versions.containsAll(existing.getVersions())) {
-                removeRowset(existing);
-            }
-        }
+        removeRowsets(existing -> versions.containsAll(existing.getVersions()));
         VersionSet visibleVersions = versions.subtract(heldVersions);
         if (!visibleVersions.isEmpty()) {
             addRowset(rowset.withVersions(visibleVersions));
@@ -178,25 +173,30 @@ public final class Replica {
     void maskRowset(Rowset rowset) {
         rowset.getSegments().forEach(StoredSegment::markLive);
         maskedRowsets.add(rowset);
-        removeRowset(rowset);
+        removeRowsets(rowset::equals);
     }
 
-    private void removeRowset(Rowset rowset) {
-        checkState(
-                rowsets.remove(rowset),
-                "Unknown rowset with versions=%s in tabletId=%s",
-                rowset.getVersions(),
-                tabletId);
-        rowset.getSegments().forEach(StoredSegment::markDead);
-        heldVersions = heldVersions.subtract(rowset.getVersions());
-        segmentCount -= rowset.getSegmentCount();
-        sizeBytes -= rowset.getSizeBytes();
+    private void removeRowsets(Predicate<Rowset> filter) {
+        List<Rowset> previousRowsets = getRowsets();
+        List<VersionSet> removedVersions = new ArrayList<>();
+        rowsets.clear();
         cachedRowsetList = null;
+        for (Rowset rowset : previousRowsets) {
+            if (filter.test(rowset)) {
+                rowset.getSegments().forEach(StoredSegment::markDead);
+                removedVersions.add(rowset.getVersions());
+                segmentCount -= rowset.getSegmentCount();
+                sizeBytes -= rowset.getSizeBytes();
+            } else {
+                rowsets.add(rowset);
+            }
+        }
+        heldVersions = heldVersions.subtract(VersionSet.unionOf(removedVersions));
     }
 
     void discardVersionsAfter(long lastVersion) {
         List<Rowset> retained = getRetainedRowsets();
-        getRowsets().forEach(this::removeRowset);
+        removeRowsets(_ -> true);
         releaseMaskedRowsets(VersionSet.ALL);
         for (Rowset rowset : retained) {
             VersionSet remainingVersions = rowset.getVersions().intersect(VersionSet.ofRange(1, lastVersion));

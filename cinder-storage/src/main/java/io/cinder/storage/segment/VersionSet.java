@@ -3,6 +3,7 @@ package io.cinder.storage.segment;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,21 @@ public final class VersionSet {
         return bounds[bounds.length - 1] - 1;
     }
 
+    public static VersionSet unionOf(List<VersionSet> sets) {
+        VersionSet union = EMPTY;
+        for (VersionSet set : sets) {
+            union = union.union(set);
+        }
+        return union;
+    }
+
     public VersionSet union(VersionSet other) {
+        // Each publish continues the last range.
+        if (!isEmpty() && other.bounds.length == 2 && other.bounds[0] == bounds[bounds.length - 1]) {
+            long[] extended = bounds.clone();
+            extended[extended.length - 1] = other.bounds[1];
+            return new VersionSet(extended);
+        }
         return combine(other, (inThis, inOther) -> inThis || inOther);
     }
 
