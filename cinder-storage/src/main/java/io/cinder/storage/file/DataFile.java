@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// Two counts keep a file from deletion: the bytes that replicas and pending parts refer to, and the pins of running
 /// readers and writers. A pin is taken only while one of them is above zero, so an unused file stays unused.
 public final class DataFile {
+    /// An fsync of the segment log waits behind everything that the device has queued. This much takes it about 1 ms.
+    private static final long MAX_UNSYNCED_BYTES = 1 << 20;
+
     private final long number;
     private final FileKind kind;
     private final String path;
@@ -31,7 +33,7 @@ public final class DataFile {
     private final AtomicLong sizeBytes;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicInteger pinCount = new AtomicInteger();
-    private final AtomicBoolean hasUnsyncedWrites = new AtomicBoolean();
+    private final AtomicLong unsyncedBytes = new AtomicLong();
     private volatile long lastWriteNanos;
     private volatile boolean syncFailed;
     private volatile byte @Nullable [] cachedContents;
@@ -124,18 +126,21 @@ public final class DataFile {
         return target.clear();
     }
 
-    /// Writes all of `source`.
+    /// Writes all of `source`. It first syncs earlier writes if they are large, so that they reach the disk gradually.
     public void writeRange(long offset, ByteBuffer source) throws IOException {
-        long endOffset = offset + source.remaining();
+        if (unsyncedBytes.get() >= MAX_UNSYNCED_BYTES) {
+            sync();
+        }
+        int length = source.remaining();
         handles.accessFile(path, file -> file.writeFully(offset, source));
-        sizeBytes.accumulateAndGet(endOffset, Math::max);
+        sizeBytes.accumulateAndGet(offset + length, Math::max);
         lastWriteNanos = scheduler.getNanoTime();
-        markUnsynced();
+        unsyncedBytes.addAndGet(length);
     }
 
     /// Makes the next [#sync] reach the disk, as it must for the writes of a killed process.
     public void markUnsynced() {
-        hasUnsyncedWrites.set(true);
+        unsyncedBytes.incrementAndGet();
     }
 
     /// Makes all completed writes durable.
@@ -145,7 +150,7 @@ public final class DataFile {
         if (syncFailed) {
             throw new IOException("An earlier sync of path=%s failed".formatted(path));
         }
-        if (hasUnsyncedWrites.getAndSet(false)) {
+        if (unsyncedBytes.getAndSet(0) > 0) {
             try {
                 handles.accessFile(path, DiskFile::sync);
             } catch (IOException failure) {
