@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.fileload.SourceFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,13 +72,10 @@ final class LocalFileSource implements FileSource {
     @Override
     public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
         Path path = resolveLinks(parsePath(file.uri()));
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.position(position);
-            while (target.hasRemaining()) {
-                if (channel.read(target) < 0) {
-                    throw new FileChangedException(file);
-                }
-            }
+        try {
+            DirectFileReader.readFully(path, position, target);
+        } catch (EOFException _) {
+            throw new FileChangedException(file);
         }
         // A write updates the modification time before the contents, so a check after the read sees every change.
         if (!describeFile(file.uri(), path).equals(file)) {
