@@ -47,9 +47,6 @@ final class JvmOptions {
     private static final int MIN_REGION_COUNT = 128;
     private static final int MAX_REGION_MEBIBYTES = 32;
 
-    /// Loads keep little alive, so a larger young generation only costs page faults.
-    private static final int MAX_YOUNG_MEBIBYTES = 256;
-
     /// Holds the young generation and the caches of a busy node, and takes about a second to touch.
     private static final int MAX_INITIAL_HEAP_MEBIBYTES = 1024;
 
@@ -63,7 +60,8 @@ final class JvmOptions {
         }
         if (process.role() == ProcessRole.COORDINATOR) {
             flags.addAll(readFlags("coordinator-jvm.options"));
-            flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
+            flags.addAll(chooseCollectorFlags(
+                    options.coordinatorHeapMebibytes, options.coordinatorHeapMebibytes / 2, options));
         } else if (options.smallFootprint) {
             flags.addAll(SMALL_FOOTPRINT_FLAGS);
             flags.add("-XX:SharedArchiveFile=" + ClassArchive.getPath(clusterDirectory));
@@ -72,7 +70,8 @@ final class JvmOptions {
                 flags.addAll(QUERY_NODE_FLAGS);
             }
         } else {
-            flags.addAll(chooseCollectorFlags(getNodeHeapMebibytes(options), options));
+            int heapMebibytes = getNodeHeapMebibytes(options);
+            flags.addAll(chooseCollectorFlags(heapMebibytes, heapMebibytes, options));
             flags.add("--add-modules=jdk.incubator.vector");
         }
         options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
@@ -94,9 +93,10 @@ final class JvmOptions {
         return '"' + flag.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n";
     }
 
-    private static List<String> chooseCollectorFlags(int heapMebibytes, ClusterOptions options) {
-        List<String> flags = new ArrayList<>(List.of(
-                "-Xmx" + heapMebibytes + "m", "-Xms" + Math.min(heapMebibytes / 2, MAX_INITIAL_HEAP_MEBIBYTES) + "m"));
+    private static List<String> chooseCollectorFlags(
+            int heapMebibytes, int expectedUseMebibytes, ClusterOptions options) {
+        int initialMebibytes = Math.min(expectedUseMebibytes, MAX_INITIAL_HEAP_MEBIBYTES);
+        List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMebibytes + "m", "-Xms" + initialMebibytes + "m"));
         // In a virtual machine, the first use of a page is slow enough to multiply the length of a collection pause.
         flags.add("-XX:+AlwaysPreTouch");
         // Growth touches pages within a pause, and cannot make collections rarer, because the young generation is
@@ -106,7 +106,8 @@ final class JvmOptions {
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
         flags.add("-XX:G1HeapRegionSize=" + regionMebibytes + "m");
-        flags.add("-XX:MaxNewSize=" + Math.min(heapMebibytes / 8, MAX_YOUNG_MEBIBYTES) + "m");
+        // Loads keep little alive, so a larger young generation only costs page faults.
+        flags.add("-XX:MaxNewSize=" + initialMebibytes / 4 + "m");
         int processorShare =
                 Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
         flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));
