@@ -10,6 +10,8 @@ public enum WorkClass {
     QUERY,
     /// Compaction, repair, scrub and checkpoints.
     BACKGROUND,
-    /// All work of file loads, blocking reads included. It has the lowest priority.
-    BULK
+    /// Reading, encoding and merging the rows of file loads. It has the lowest priority, and may be throttled.
+    BULK,
+    /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.
+    BULK_IO
 }

@@ -16,7 +16,7 @@ public record FileTaskConfig(int slotCount, int chunkBytes, long bufferBytes) {
     /// With its workspace, a task needs up to three times its buffer. All tasks together get 30% of the heap.
     private static final int BUFFERS_OF_HEAP_PER_SLOT = 10;
 
-    /// Leaves one worker free for the pieces that other nodes stage and fetch.
+    /// Leaves one of the processors for bulk work to the pieces that other nodes stage and fetch.
     public static FileTaskConfig forMachine(long heapBytes, Workers workers, PipelineConfig pipeline) {
         long bufferBytes = Math.min(MAX_BUFFER_BYTES, heapBytes / 16);
         int maxSlotCount = Math.max(1, workers.getParallelism(WorkClass.BULK) - 1);

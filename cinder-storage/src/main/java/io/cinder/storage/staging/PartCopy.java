@@ -36,7 +36,7 @@ final class PartCopy {
             FileTask.MergedPart merged) {
 
         this.peers = peers;
-        this.copier = new SegmentCopier(environment, peers, writer, WorkClass.BULK);
+        this.copier = new SegmentCopier(environment, peers, writer, WorkClass.BULK_IO);
         this.part = part;
         this.merged = merged;
     }

@@ -79,13 +79,13 @@ public final class StagingStore {
         }
         boolean hasNext = load.pieces.containsKey(request.pieceId().getNext());
         return storage.readSegments(
-                WorkClass.BULK, List.of(piece), () -> new FetchPiece.Response(piece.readVerifiedBytes(), hasNext));
+                WorkClass.BULK_IO, List.of(piece), () -> new FetchPiece.Response(piece.readVerifiedBytes(), hasNext));
     }
 
     private StagedLoad openLoad(TransactionId transactionId) {
         var load = new StagedLoad(context.environment()
                 .workers()
-                .submit(WorkClass.BULK, () -> storage.directory().createFile(FileKind.SEGMENTS)));
+                .submit(WorkClass.BULK_IO, () -> storage.directory().createFile(FileKind.SEGMENTS)));
         loads.put(transactionId, load);
         Futures.addCallback(
                 load.file,
@@ -111,7 +111,7 @@ public final class StagingStore {
         file.pin();
         return context.environment()
                 .workers()
-                .submit(WorkClass.BULK, () -> {
+                .submit(WorkClass.BULK_IO, () -> {
                     ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
                     pieces.forEach(piece -> bytes.put(piece.bytes().duplicate()));
                     file.writeRange(startOffset, bytes.flip());

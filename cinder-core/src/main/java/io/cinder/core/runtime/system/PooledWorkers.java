@@ -35,13 +35,15 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private final Scheduler scheduler;
     private final int processorCount;
-    private final ContentionBackoff backoff = new ContentionBackoff();
+    private final BulkThrottle throttle;
     private final Map<WorkClass, ExecutorService> pools = new EnumMap<>(WorkClass.class);
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
         checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
         this.scheduler = scheduler;
         this.processorCount = processorCount;
+        this.throttle =
+                new BulkThrottle(getParallelism(WorkClass.BULK), System::nanoTime, BulkThrottle::readRunQueueNanos);
         for (WorkClass workClass : WorkClass.values()) {
             pools.put(workClass, createPool(workClass));
         }
@@ -50,12 +52,12 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
         if (workClass == WorkClass.LOAD || workClass == WorkClass.QUERY) {
-            backoff.recordClientWork();
+            throttle.recordClientWork();
         }
         CompletableFuture<T> result = new CompletableFuture<>();
         requireNonNull(pools.get(workClass)).execute(() -> {
             try {
-                T value = workClass == WorkClass.BULK ? backoff.runBulkTask(task) : task.call();
+                T value = workClass == WorkClass.BULK ? throttle.runTask(task) : task.call();
                 scheduler.execute(() -> result.complete(value));
             } catch (Exception failure) {
                 scheduler.execute(() -> result.completeExceptionally(failure));
@@ -74,7 +76,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
             case LOAD, QUERY -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
-            case BACKGROUND, BULK -> Math.max(2, processorCount / 2);
+            case BACKGROUND, BULK, BULK_IO -> Math.max(2, processorCount / 2);
         };
     }
 
@@ -103,7 +105,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
             case LOG_IO, LOAD -> 0;
-            case QUERY, BACKGROUND -> SCAN_NICE_INCREMENT;
+            case QUERY, BACKGROUND, BULK_IO -> SCAN_NICE_INCREMENT;
             case BULK -> BULK_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
