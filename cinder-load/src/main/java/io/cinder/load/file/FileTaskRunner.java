@@ -12,10 +12,14 @@ import io.cinder.protocol.fileload.PollFileTask;
 import io.cinder.protocol.fileload.StartFileTask;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.staging.PieceMerger;
+import io.cinder.storage.staging.SegmentArena;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /// Runs the file load tasks that the coordinator leader gives to this node. It belongs to the event loop.
@@ -28,11 +32,13 @@ public final class FileTaskRunner {
         boolean cancelled;
 
         RunningTask(long taskId, FileTask task) {
-            result = switch (task) {
+            SegmentArena arena = Objects.requireNonNullElseGet(idleArenas.poll(), SegmentArena::new);
+            CompletableFuture<FileTaskResult> outcome = switch (task) {
                 case FileTask.LoadSplit split ->
-                    SplitTask.run(node, config, workspaces, sources, taskId, split, () -> cancelled);
-                case FileTask.MergeTablets merge -> merger.mergeTablets(merge, () -> cancelled);
+                    SplitTask.run(node, config, workspaces, arena, sources, taskId, split, () -> cancelled);
+                case FileTask.MergeTablets merge -> merger.mergeTablets(merge, arena, () -> cancelled);
             };
+            result = outcome.whenComplete((_, _) -> idleArenas.push(arena));
         }
     }
 
@@ -45,6 +51,10 @@ public final class FileTaskRunner {
     private final Counter endedTasks;
     private final Counter splitBytes;
     private final Map<Long, RunningTask> tasks = new HashMap<>();
+
+    /// A busy slot gets its next task at once, so the end of any lease frees these.
+    private final Deque<SegmentArena> idleArenas = new ArrayDeque<>();
+
     private int usedSlotCount;
 
     public FileTaskRunner(
@@ -133,6 +143,7 @@ public final class FileTaskRunner {
         task.leaseTimer = scheduler.schedule(PollFileTask.LEASE, () -> {
             task.cancelled = true;
             tasks.remove(taskId);
+            idleArenas.clear();
         });
     }
 }

@@ -7,6 +7,7 @@ import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.protocol.fileload.PieceId;
 import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.storage.staging.SegmentArena;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,24 +33,29 @@ final class PieceBuilder {
 
     private final long attemptId;
     private final TableSchema schema;
+    private final SegmentArena arena;
     /// By the ID of each bucket's first piece.
     private final LinkedHashMap<PieceId, Queue<ByteBuffer>> segmentsByBucket = new LinkedHashMap<>();
     private final Map<PieceId, PieceId> lastPieceIds = new HashMap<>();
     private final Set<Long> partitionKeys = new TreeSet<>();
     private long bufferedBytes;
 
-    PieceBuilder(long attemptId, TableSchema schema) {
+    PieceBuilder(long attemptId, TableSchema schema, SegmentArena arena) {
         this.attemptId = attemptId;
         this.schema = schema;
+        this.arena = arena;
     }
 
     void addSegments(List<EncodedSegment> segments) {
+        if (bufferedBytes == 0) {
+            arena.reset();
+        }
         for (EncodedSegment segment : segments) {
             segmentsByBucket
                     .computeIfAbsent(
                             new PieceId(attemptId, segment.partitionKey(), segment.bucketIndex(), 0),
                             _ -> new ArrayDeque<>())
-                    .add(segment.bytes());
+                    .add(arena.addSegment(segment.bytes()));
             partitionKeys.add(segment.partitionKey());
             bufferedBytes += SEGMENT_OVERHEAD_BYTES + segment.bytes().remaining();
         }
@@ -86,6 +92,9 @@ final class PieceBuilder {
             inputBytes += inputs.getLast().remaining();
         }
         bufferedBytes -= inputBytes + (long) inputs.size() * SEGMENT_OVERHEAD_BYTES;
-        return workspace.mergeSegments(schema, inputs);
+        // A single segment needs no merge, but the arena may be reused while its piece is in transit.
+        return inputs.size() == 1
+                ? ByteBuffer.allocate(inputBytes).put(inputs.getFirst()).flip()
+                : workspace.mergeSegments(schema, inputs);
     }
 }

@@ -14,6 +14,7 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
+import io.cinder.storage.staging.SegmentArena;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class SplitTask {
             NodeContext node,
             FileTaskConfig config,
             WorkspacePool workspaces,
+            SegmentArena arena,
             long attemptId,
             FileTask.LoadSplit task,
             FileSource source,
@@ -59,13 +61,14 @@ final class SplitTask {
         this.task = task;
         this.isCancelled = isCancelled;
         this.reader = new SplitReader(task, source);
-        this.pieces = new PieceBuilder(attemptId, task.table().schema());
+        this.pieces = new PieceBuilder(attemptId, task.table().schema(), arena);
     }
 
     static CompletableFuture<FileTaskResult> run(
             NodeContext node,
             FileTaskConfig config,
             WorkspacePool workspaces,
+            SegmentArena arena,
             FileSource.Factory sources,
             long attemptId,
             FileTask.LoadSplit task,
@@ -78,6 +81,7 @@ final class SplitTask {
                                 node,
                                 config,
                                 workspaces,
+                                arena,
                                 attemptId,
                                 task,
                                 sources.openSource(task.spec().sourceProperties()),

@@ -71,7 +71,8 @@ public final class PieceMerger {
     }
 
     /// Completes when the parts of all tablets of `task` are fsynced.
-    public CompletableFuture<FileTaskResult> mergeTablets(FileTask.MergeTablets task, BooleanSupplier isCancelled) {
+    public CompletableFuture<FileTaskResult> mergeTablets(
+            FileTask.MergeTablets task, SegmentArena arena, BooleanSupplier isCancelled) {
         readinessCheck.run();
         JobProgress progress = jobs.asMap()
                 .merge(
@@ -82,7 +83,7 @@ public final class PieceMerger {
         for (FileTask.Bucket bucket : task.buckets()) {
             merged = merged.thenCompose(_ -> isMerged(task, progress, bucket)
                     ? CompletableFuture.allOf()
-                    : mergeTablet(task, progress, bucket, isCancelled));
+                    : mergeTablet(task, progress, bucket, arena, isCancelled));
         }
         return merged.thenCompose(_ -> checkpointer.makeStateDurable())
                 .<FileTaskResult>thenApply(_ -> new FileTaskResult.TabletsMerged(task.buckets().stream()
@@ -101,7 +102,11 @@ public final class PieceMerger {
     }
 
     private CompletableFuture<Void> mergeTablet(
-            FileTask.MergeTablets task, JobProgress progress, FileTask.Bucket bucket, BooleanSupplier isCancelled) {
+            FileTask.MergeTablets task,
+            JobProgress progress,
+            FileTask.Bucket bucket,
+            SegmentArena arena,
+            BooleanSupplier isCancelled) {
         storage.diskMonitor().checkSpaceForFileLoads();
         FileTask.MergedPart merged = bucket.merged();
         if (merged == null || progress.failingHolders().contains(merged.holder())) {
@@ -109,7 +114,8 @@ public final class PieceMerger {
             return writePart(
                     task,
                     bucket,
-                    writer -> new TabletMerge(storage, mergers, task.schema(), pieces, writer, isCancelled).start());
+                    writer -> new TabletMerge(storage, mergers, task.schema(), pieces, writer, arena, isCancelled)
+                            .start());
         }
         var part = new PartId(task.transactionId(), bucket.tabletId());
         return writePart(
@@ -122,7 +128,7 @@ public final class PieceMerger {
                             part,
                             CinderException.from(failure).getMessage());
                     progress.failingHolders().add(merged.holder());
-                    return mergeTablet(task, progress, bucket, isCancelled);
+                    return mergeTablet(task, progress, bucket, arena, isCancelled);
                 });
     }
 

@@ -40,6 +40,7 @@ final class TabletMerge {
     private final PieceReader pieces;
     private final BooleanSupplier isCancelled;
     private final SegmentFileWriter writer;
+    private final SegmentArena arena;
     private final CompletableFuture<List<Output>> result = new CompletableFuture<>();
     private final List<Output> outputs = new ArrayList<>();
     private List<SegmentSource> group = new ArrayList<>();
@@ -53,6 +54,7 @@ final class TabletMerge {
             TableSchema schema,
             PieceReader pieces,
             SegmentFileWriter writer,
+            SegmentArena arena,
             BooleanSupplier isCancelled) {
         this.storage = storage;
         this.mergers = mergers;
@@ -60,6 +62,7 @@ final class TabletMerge {
         this.pieces = pieces;
         this.isCancelled = isCancelled;
         this.writer = writer;
+        this.arena = arena;
     }
 
     CompletableFuture<List<Output>> start() {
@@ -97,8 +100,11 @@ final class TabletMerge {
     }
 
     private void addPiece(ByteBuffer bytes) {
+        if (group.isEmpty()) {
+            arena.reset();
+        }
         groupBytes += bytes.remaining();
-        group.add(SegmentSource.of(bytes));
+        group.add(SegmentSource.of(arena.addSegment(bytes)));
     }
 
     /// Returns one output, unless the decoded strings of `sources` need several merges.
