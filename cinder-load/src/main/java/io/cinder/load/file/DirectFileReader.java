@@ -1,12 +1,12 @@
 package io.cinder.load.file;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /// Reads local input files with direct I/O, where their file system supports it.
@@ -42,8 +42,11 @@ final class DirectFileReader {
 
     private static FileChannel openChannel(Path path) throws IOException {
         try {
-            return FileChannel.open(path, ExtendedOpenOption.DIRECT);
-        } catch (IOException | UnsupportedOperationException _) {
+            // The JDK exports this class, but naming it causes a compiler warning that cannot be suppressed.
+            Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
+            return FileChannel.open(
+                    path, (OpenOption) options.getField("DIRECT").get(null));
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
             // Any other cause than missing support for direct I/O makes this fail too.
             return FileChannel.open(path);
         }
