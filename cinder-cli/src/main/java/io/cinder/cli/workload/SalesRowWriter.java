@@ -2,8 +2,7 @@ package io.cinder.cli.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import io.cinder.core.batch.Words;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.stream.IntStream;
@@ -14,10 +13,7 @@ import java.util.stream.Stream;
 final class SalesRowWriter {
     static final int MAX_ROW_BYTES = 512;
 
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int BUFFER_BYTES = 8 << 10;
-    private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
     private static final int WORD_DIGIT_COUNT = 8;
     private static final int WORD_LIMIT = 100_000_000;
     private static final int HALF_WORD_LIMIT = 10_000;
@@ -123,14 +119,15 @@ final class SalesRowWriter {
     }
 
     SalesRowWriter putText(ShortText text) {
-        LONG_VIEW.set(buffer, bufferedBytes, text.firstWord());
-        LONG_VIEW.set(buffer, bufferedBytes + Long.BYTES, text.secondWord());
+        Words.writeWord(buffer, bufferedBytes, text.firstWord());
+        Words.writeWord(buffer, bufferedBytes + Long.BYTES, text.secondWord());
         bufferedBytes += text.lengthBytes();
         return this;
     }
 
     private SalesRowWriter putLastDigits(long digits, int digitCount) {
-        LONG_VIEW.set(buffer, bufferedBytes, (digits | ASCII_ZEROS) >>> (Byte.SIZE * (WORD_DIGIT_COUNT - digitCount)));
+        Words.writeWord(
+                buffer, bufferedBytes, (digits | Words.ZERO_DIGITS) >>> (Byte.SIZE * (WORD_DIGIT_COUNT - digitCount)));
         bufferedBytes += digitCount;
         return this;
     }

@@ -2,9 +2,6 @@ package io.cinder.core.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /// A list of UTF-8 strings in one byte array. Not thread-safe.
@@ -13,8 +10,6 @@ import java.util.Arrays;
 /// arbitrary content follow the last entry, so a kernel can load whole words without a tail loop.
 public final class StringDictionary {
     public static final int PADDING_BYTES = 16;
-
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes = new byte[PADDING_BYTES];
     private int[] offsets = new int[1];
@@ -64,8 +59,8 @@ public final class StringDictionary {
         }
         int start = offsets[entryCount];
         ensureCapacity(entryCount + 1, start + length);
-        WORDS.set(bytes, start, source.getWord(offset));
-        WORDS.set(bytes, start + Long.BYTES, source.getWord(offset + Long.BYTES));
+        Words.writeWord(bytes, start, source.getWord(offset));
+        Words.writeWord(bytes, start + Long.BYTES, source.getWord(offset + Long.BYTES));
         offsets[++entryCount] = start + length;
     }
 
@@ -118,6 +113,6 @@ public final class StringDictionary {
 
     /// Returns eight bytes from `offset` on, little-endian.
     public long getWord(int offset) {
-        return (long) WORDS.get(bytes, offset);
+        return Words.readWord(bytes, offset);
     }
 }

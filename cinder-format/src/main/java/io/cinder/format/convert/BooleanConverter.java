@@ -3,7 +3,7 @@ package io.cinder.format.convert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.batch.LongVector;
-import io.cinder.format.scan.Words;
+import io.cinder.core.batch.Words;
 
 /// Converts `0`, `1`, and `true` and `false` in any letter case.
 final class BooleanConverter implements FastConverter {

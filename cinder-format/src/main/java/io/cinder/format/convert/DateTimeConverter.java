@@ -3,10 +3,10 @@ package io.cinder.format.convert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.Words;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
 import io.cinder.format.scan.ByteSearch;
-import io.cinder.format.scan.Words;
 import io.cinder.format.value.ValueCaster;
 import java.time.Instant;
 import java.time.LocalDate;

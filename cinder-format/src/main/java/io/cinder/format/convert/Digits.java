@@ -1,6 +1,6 @@
 package io.cinder.format.convert;
 
-import io.cinder.format.scan.Words;
+import io.cinder.core.batch.Words;
 import java.util.stream.LongStream;
 
 /// Parses runs of decimal digits, eight at a time.

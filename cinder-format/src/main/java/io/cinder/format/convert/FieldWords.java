@@ -1,6 +1,6 @@
 package io.cinder.format.convert;
 
-import io.cinder.format.scan.Words;
+import io.cinder.core.batch.Words;
 
 /// Copies the lengths and words of a block's fields into arrays, from which vector kernels load one field per lane.
 ///

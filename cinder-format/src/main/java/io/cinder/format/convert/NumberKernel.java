@@ -1,7 +1,7 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
-import io.cinder.format.scan.Words;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;

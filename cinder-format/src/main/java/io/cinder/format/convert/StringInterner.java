@@ -2,7 +2,7 @@ package io.cinder.format.convert;
 
 import com.google.common.base.Utf8;
 import io.cinder.core.batch.StringDictionary;
-import io.cinder.format.scan.Words;
+import io.cinder.core.batch.Words;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

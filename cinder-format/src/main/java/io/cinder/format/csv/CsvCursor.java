@@ -2,10 +2,10 @@ package io.cinder.format.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cinder.core.batch.Words;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.scan.ByteSearch;
-import io.cinder.format.scan.Words;
 import io.cinder.format.value.Excerpts;
 import org.jspecify.annotations.Nullable;
 

@@ -2,11 +2,11 @@ package io.cinder.format.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cinder.core.batch.Words;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.scan.ByteSearch;
-import io.cinder.format.scan.Words;
 import io.cinder.format.value.InvalidValueException;
 import java.util.ArrayList;
 import java.util.Arrays;

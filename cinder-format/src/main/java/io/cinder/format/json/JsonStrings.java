@@ -1,8 +1,8 @@
 package io.cinder.format.json;
 
 import io.cinder.core.batch.VectorSupport;
+import io.cinder.core.batch.Words;
 import io.cinder.format.convert.MalformedRecordException;
-import io.cinder.format.scan.Words;
 import io.cinder.format.value.InvalidValueException;
 import java.util.HexFormat;
 import jdk.incubator.vector.ByteVector;

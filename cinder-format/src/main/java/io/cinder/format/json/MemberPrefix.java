@@ -1,6 +1,6 @@
 package io.cinder.format.json;
 
-import io.cinder.format.scan.Words;
+import io.cinder.core.batch.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.cinder.format.json;
 
-import io.cinder.format.scan.Words;
+import io.cinder.core.batch.Words;
 
 /// Skips the common numbers without loops, in steps that are small enough to inline. Each step consumes only a valid
 /// prefix, so the caller uses the full grammar if the number starts differently or may continue.

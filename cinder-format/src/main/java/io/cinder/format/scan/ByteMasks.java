@@ -1,6 +1,7 @@
 package io.cinder.format.scan;
 
 import io.cinder.core.batch.VectorSupport;
+import io.cinder.core.batch.Words;
 
 /// Masks with one bit for each byte of a 64-byte block. Bit 0 is the first byte.
 public final class ByteMasks {

@@ -1,6 +1,8 @@
 package io.cinder.format.scan;
 
+import io.cinder.core.batch.Words;
 /// Searches in the range from `start` to `end` (exclusive) of a padded buffer.
+
 public final class ByteSearch {
     public static final int NOT_FOUND = -1;
 

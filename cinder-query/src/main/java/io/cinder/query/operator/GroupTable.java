@@ -23,7 +23,7 @@ final class GroupTable {
     private final MemoryAccount memory;
 
     private final List<DataType> types;
-    private final List<StringInterner> interners;
+    private final List<StringKeyEncoder> stringEncoders;
     private final int[] wordOffsets;
     private final int keyWordCount;
     private final HashIndex index;
@@ -33,15 +33,15 @@ final class GroupTable {
     private int groupCount;
 
     /// Present if the key is one string. Its codes are then the groups, and no words are stored.
-    private final @Nullable StringInterner onlyInterner;
+    private final @Nullable StringKeyEncoder onlyEncoder;
 
     GroupTable(List<DataType> types, MemoryAccount memory) {
         this.memory = memory;
         this.types = types;
         index = new HashIndex(memory);
-        interners = types.stream().map(_ -> new StringInterner(memory)).toList();
-        onlyInterner = types.size() == 1 && types.getFirst().getPhysicalType() == PhysicalType.STRING
-                ? interners.getFirst()
+        stringEncoders = types.stream().map(_ -> new StringKeyEncoder(memory)).toList();
+        onlyEncoder = types.size() == 1 && types.getFirst().getPhysicalType() == PhysicalType.STRING
+                ? stringEncoders.getFirst()
                 : null;
         wordOffsets = new int[types.size() + 1];
         for (int column = 0; column < types.size(); column++) {
@@ -81,8 +81,8 @@ final class GroupTable {
 
     /// Returns the key columns, with one row per group.
     List<ColumnVector> decodeKeys() {
-        if (onlyInterner != null) {
-            return List.of(decodeStringKeys(onlyInterner));
+        if (onlyEncoder != null) {
+            return List.of(decodeStringKeys(onlyEncoder));
         }
         return IntStream.range(0, types.size()).mapToObj(this::decodeColumn).toList();
     }
@@ -93,9 +93,9 @@ final class GroupTable {
         if (types.isEmpty()) {
             return rowGroups;
         }
-        if (onlyInterner != null) {
-            onlyInterner.findCodes((StringVector) keys.getVector(0), rowCount, addsGroups, rowGroups);
-            groupCount = onlyInterner.getDictionary().getEntryCount();
+        if (onlyEncoder != null) {
+            onlyEncoder.findCodes((StringVector) keys.getVector(0), rowCount, addsGroups, rowGroups);
+            groupCount = onlyEncoder.getDictionary().getEntryCount();
             return rowGroups;
         }
         rowWords = memory.growArray(rowWords, (long) rowCount * keyWordCount);
@@ -109,13 +109,13 @@ final class GroupTable {
         return rowGroups;
     }
 
-    private StringVector decodeStringKeys(StringInterner interner) {
+    private StringVector decodeStringKeys(StringKeyEncoder encoder) {
         memory.addBytes(MemoryAccount.getVectorBytes(types.getFirst(), groupCount));
         var strings = new StringVector(types.getFirst(), groupCount);
-        strings.shareDictionary(interner.getDictionary());
+        strings.shareDictionary(encoder.getDictionary());
         Arrays.setAll(strings.getCodes(), group -> group);
-        if (interner.getNullCode() != HashIndex.ABSENT) {
-            strings.setNull(interner.getNullCode());
+        if (encoder.getNullCode() != HashIndex.ABSENT) {
+            strings.setNull(encoder.getNullCode());
         }
         return strings;
     }
@@ -124,7 +124,7 @@ final class GroupTable {
         // The groups are found only after all columns are encoded, so their array is free.
         int[] stringCodes = rowGroups;
         if (vector instanceof StringVector strings) {
-            interners.get(column).findCodes(strings, rowCount, addsGroups, stringCodes);
+            stringEncoders.get(column).findCodes(strings, rowCount, addsGroups, stringCodes);
         }
         for (int row = 0, offset = wordOffsets[column]; row < rowCount; row++, offset += keyWordCount) {
             if (vector.isNull(row)) {
@@ -144,7 +144,7 @@ final class GroupTable {
         memory.addBytes(MemoryAccount.getVectorBytes(types.get(column), groupCount));
         ColumnVector vector = ColumnVector.create(types.get(column), getGroupCount());
         if (vector instanceof StringVector strings) {
-            strings.shareDictionary(interners.get(column).getDictionary());
+            strings.shareDictionary(stringEncoders.get(column).getDictionary());
         }
         for (int group = 0, offset = wordOffsets[column]; group < getGroupCount(); group++, offset += keyWordCount) {
             if ((groupWords[getNullWordOffset(group, column)] & (1L << column)) != 0) {

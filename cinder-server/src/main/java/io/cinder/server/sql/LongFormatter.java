@@ -4,9 +4,7 @@ import static io.cinder.core.schema.Values.MICROS_PER_SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.cinder.core.batch.Words;
 import java.time.LocalDate;
 
 /// Writes the text of a stored long so that it ends at a given position, and returns its start. It may overwrite any of
@@ -14,11 +12,8 @@ import java.time.LocalDate;
 final class LongFormatter {
     static final int MAX_LENGTH = 32;
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private static final long SECONDS_PER_DAY = 86_400;
-    private static final long ZEROS = (long) WORDS.get("00000000".getBytes(UTF_8), 0);
-    private static final long MIDNIGHT = (long) WORDS.get("00:00:00".getBytes(UTF_8), 0);
+    private static final long MIDNIGHT = Words.readWord("00:00:00".getBytes(UTF_8), 0);
 
     /// The lowest number with more digits than a word holds.
     private static final long WORD_DIGITS_LIMIT = 100_000_000;
@@ -56,7 +51,7 @@ final class LongFormatter {
         long secondOfDay = Math.floorMod(epochSecond, SECONDS_PER_DAY);
         long timeDigits = secondOfDay / 3600 * 1_000_000 + secondOfDay / 60 % 60 * 1_000 + secondOfDay % 60;
         int dateEnd = timeEnd - Long.BYTES - 1;
-        WORDS.set(output, dateEnd + 1, MIDNIGHT | splitDigits(timeDigits));
+        Words.writeWord(output, dateEnd + 1, MIDNIGHT | splitDigits(timeDigits));
         output[dateEnd] = ' ';
         return writeDate(Math.floorDiv(epochSecond, SECONDS_PER_DAY), output, dateEnd);
     }
@@ -84,7 +79,7 @@ final class LongFormatter {
             digits = splitDigits(remaining % WORD_DIGITS_LIMIT);
             remaining /= WORD_DIGITS_LIMIT;
             position -= Long.BYTES;
-            WORDS.set(output, position, ZEROS | digits);
+            Words.writeWord(output, position, Words.ZERO_DIGITS | digits);
         } while (remaining != 0 || end - position < minDigitCount);
         return Math.min(position + Long.numberOfTrailingZeros(digits) / Byte.SIZE, end - minDigitCount);
     }

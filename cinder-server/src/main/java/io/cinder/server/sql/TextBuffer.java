@@ -1,15 +1,12 @@
 package io.cinder.server.sql;
 
 import io.cinder.core.batch.StringDictionary;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.cinder.core.batch.Words;
 import java.util.Arrays;
 
 /// A growing array of bytes for result rows. Unlike a `ByteBuf`, it has no reference count to check for each byte, and
 /// it copies short values as words. Not thread-safe.
 public final class TextBuffer {
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int PADDING_BYTES = StringDictionary.PADDING_BYTES;
 
     private byte[] bytes = new byte[PADDING_BYTES];
@@ -36,8 +33,8 @@ public final class TextBuffer {
     void appendPadded(byte[] source, int offset, int byteCount) {
         ensureRoom(byteCount);
         if (byteCount <= PADDING_BYTES) {
-            WORDS.set(bytes, length, (long) WORDS.get(source, offset));
-            WORDS.set(bytes, length + Long.BYTES, (long) WORDS.get(source, offset + Long.BYTES));
+            Words.writeWord(bytes, length, Words.readWord(source, offset));
+            Words.writeWord(bytes, length + Long.BYTES, Words.readWord(source, offset + Long.BYTES));
         } else {
             System.arraycopy(source, offset, bytes, length, byteCount);
         }

@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.VectorSupport;
+import io.cinder.core.batch.Words;
 import java.util.Arrays;
 
 /// Stores integers in a fixed number of bits each, least significant bit first.
@@ -39,7 +40,7 @@ final class BitPacking {
             packWideValues(values, count, base, bitWidth, bytes, position);
         } else {
             for (int index = 0; index < count; index++) {
-                Words.setLong(bytes, position + index * Long.BYTES, values[index] - base);
+                Words.writeWord(bytes, position + index * Long.BYTES, values[index] - base);
             }
         }
         output.setPosition(position + sizeBytes);
@@ -68,7 +69,7 @@ final class BitPacking {
     }
 
     private static long loadBits(byte[] bytes, int position, int bitOffset) {
-        return Words.getLong(bytes, position + (bitOffset >>> 3)) >>> (bitOffset & 7);
+        return Words.readWord(bytes, position + (bitOffset >>> 3)) >>> (bitOffset & 7);
     }
 
     private static void packNarrowValues(
@@ -90,7 +91,7 @@ final class BitPacking {
         for (int index = 0; index < count; index++) {
             pending |= (values[index] - base) << pendingBits;
             pendingBits += bitWidth;
-            Words.setLong(bytes, position, pending);
+            Words.writeWord(bytes, position, pending);
             position += pendingBits >>> 3;
             pending >>>= pendingBits & ~7;
             pendingBits &= 7;

@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.Words;
 import io.cinder.core.schema.PhysicalType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ record Block(
     }
 
     private long readNullBits(byte[] bytes, int firstRow) {
-        return Words.getLong(bytes, bitmapPosition + firstRow / Byte.SIZE);
+        return Words.readWord(bytes, bitmapPosition + firstRow / Byte.SIZE);
     }
 
     /// Marks those of the 64 rows from `firstRow` on that the block has.

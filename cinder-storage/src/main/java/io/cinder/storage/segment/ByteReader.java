@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.Words;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ final class ByteReader {
         byte[] bytes = buffer.array();
         int start = buffer.arrayOffset() + buffer.position() + offset;
         int contentLength = length - SegmentFormat.CHECKSUM_BYTES;
-        int expectedChecksum = Words.getInt(bytes, start + contentLength);
+        int expectedChecksum = Words.readInt(bytes, start + contentLength);
         int actualChecksum = SegmentFormat.computeChecksum(bytes, start, contentLength);
         if (expectedChecksum != actualChecksum) {
             throw new CinderException(
@@ -50,7 +51,7 @@ final class ByteReader {
     }
 
     int readInt() {
-        return Words.getInt(bytes, skipBytes(Integer.BYTES));
+        return Words.readInt(bytes, skipBytes(Integer.BYTES));
     }
 
     long readVarint() {

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.Words;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -39,7 +40,7 @@ final class ByteWriter {
     }
 
     void writeInt(int value) {
-        Words.setLong(reserveBytes(Integer.BYTES), position, value);
+        Words.writeWord(reserveBytes(Integer.BYTES), position, value);
         position += Integer.BYTES;
     }
 

@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.Words;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -98,7 +99,7 @@ final class DictionaryCodec {
         words = ScratchArrays.ensureLength(words, count);
         long varyingBits = 0;
         for (int index = 0; index < count; index++) {
-            words[index] = Words.getSortableWord(bytes, offsets[codes[index]] + prefixLength, suffixLength);
+            words[index] = Words.readSortableWord(bytes, offsets[codes[index]] + prefixLength, suffixLength);
             varyingBits |= words[index] ^ words[0];
         }
         output.writeByte(suffixLength);
@@ -128,7 +129,7 @@ final class DictionaryCodec {
             for (int index = 0; index < blockSize; index++) {
                 long word = fixedBits | Long.expand(block[index], varyingBits);
                 Words.copyPadded(input.getBytes(), prefix.position(), bytes, position, prefix.length());
-                Words.setLong(bytes, position + prefix.length(), Long.reverseBytes(word));
+                Words.writeWord(bytes, position + prefix.length(), Long.reverseBytes(word));
                 position += entryLength;
                 offsets[++code] = position;
             }

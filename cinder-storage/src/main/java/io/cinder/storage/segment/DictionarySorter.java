@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.Words;
 import java.util.ArrayDeque;
 
 /// Orders the entries of a dictionary and finds the repeated ones. Holds scratch memory; not thread-safe.
@@ -88,7 +89,7 @@ final class DictionarySorter {
         long setInAll = -1;
         for (int index = run.from(); index < run.to(); index++) {
             int offset = offsets[codes[index]] + depth;
-            long word = Words.getSortableWord(bytes, offset, offsets[codes[index] + 1] - offset);
+            long word = Words.readSortableWord(bytes, offset, offsets[codes[index] + 1] - offset);
             keys[index] = word;
             setInAny |= word;
             setInAll &= word;

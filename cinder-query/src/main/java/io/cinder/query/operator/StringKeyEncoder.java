@@ -9,7 +9,7 @@ import java.util.Arrays;
 /// Gives equal strings from any dictionaries one code, and NULL a code of its own. Codes are consecutive from 0.
 ///
 /// It caches the code of each entry of the current source dictionary, so that a repeated entry is hashed only once.
-final class StringInterner {
+final class StringKeyEncoder {
     /// Makes 0 mean "not looked up" in `cachedCodes`, where [HashIndex#ABSENT] is a result too.
     private static final int CACHE_BIAS = 2;
 
@@ -26,7 +26,7 @@ final class StringInterner {
     private int cachedCount;
     private int[] uncachedEntries = new int[0];
 
-    StringInterner(MemoryAccount memory) {
+    StringKeyEncoder(MemoryAccount memory) {
         this.memory = memory;
         table = new StringTable(memory);
     }

@@ -1,4 +1,4 @@
-package io.cinder.format.scan;
+package io.cinder.core.batch;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,6 +11,7 @@ public final class Words {
     public static final long ZERO_DIGITS = '0' * LOW_BITS;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Words() {}
 
@@ -20,6 +21,30 @@ public final class Words {
 
     public static void writeWord(byte[] buffer, int offset, long word) {
         LONGS.set(buffer, offset, word);
+    }
+
+    public static int readInt(byte[] buffer, int offset) {
+        return (int) INTS.get(buffer, offset);
+    }
+
+    /// Returns up to 8 of `length` bytes, padded with zeros, as a word that compares unsigned like the bytes.
+    public static long readSortableWord(byte[] bytes, int offset, int length) {
+        if (length <= 0) {
+            return 0;
+        }
+        long word = Long.reverseBytes(readWord(bytes, offset));
+        return word & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - length)));
+    }
+
+    /// Copies like `System.arraycopy`, which costs more than the copy for a short string, but touches up to 16 bytes
+    /// of both arrays.
+    public static void copyPadded(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        if (length <= 2 * Long.BYTES) {
+            writeWord(target, targetOffset, readWord(source, sourceOffset));
+            writeWord(target, targetOffset + Long.BYTES, readWord(source, sourceOffset + Long.BYTES));
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        }
     }
 
     public static long broadcastByte(int value) {
