@@ -60,3 +60,20 @@ compare-and-set that already orders the writes. A job whose checkpoints need sev
 with a message that names the connector's option for labels that it never reuses. We prefer that to a doubled total.
 
 A rollback from a running A is equally indistinguishable from B's own, but it is not silent: B's commit fails.
+
+## A commit from the earlier sender
+
+The checks above covered only loads. A's commit by label still followed its redirect from any host, and published what
+B's transaction held: nothing, or B's first loads. A received `OK`, and the label was committed with rows missing.
+
+A request that prepares by a reused label, which includes the commit of an unprepared transaction, now passes the checks
+of a load, and needs exactly one load before it. The connector meets both conditions: it begins a transaction only to send
+a load, and prepares from the same task. The commit of a prepared transaction stays unchecked, because a restored job
+sends it from any host, and a prepared transaction is complete. The cost is that a node which missed the begin now refuses
+the prepare as well as the load.
+
+One run remains, and it cannot be decided. A loads X1, B rolls back and begins, and A, on the same host, loads X2,
+prepares and commits. The server sees begin, load, rollback, begin, load, prepare, commit: the requests of every restore.
+Refusing it stops the connector at its default settings. The connector is never A in that run: it commits only in
+`notifyCheckpointComplete` and for restored state, and a successor that starts from that checkpoint commits the label too
+instead of reusing it.

@@ -70,7 +70,7 @@ public final class StarRocksTransactionRoutes {
         switch (response.outcome()) {
             case OPENED -> {
                 if (status.holdsReusedLabel()) {
-                    fence.admitLoads(exchange, status.id());
+                    fence.admitClient(exchange, status.id());
                 }
                 exchange.sendJson(200, fields);
             }
@@ -101,7 +101,7 @@ public final class StarRocksTransactionRoutes {
 
     private void appendRows(HttpExchange exchange, PushRequest request, TransactionStatus status) {
         if (TransactionAddressing.isAmbiguous(exchange, status)) {
-            fence.checkLoad(exchange, status.id());
+            fence.checkSender(exchange, status.id());
             TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
             return;
         }
@@ -117,6 +117,10 @@ public final class StarRocksTransactionRoutes {
     private void runStep(HttpExchange exchange, BiConsumer<HttpExchange, TransactionStatus> step) {
         TransactionStatus status = authorizeTransaction(exchange);
         if (TransactionAddressing.isAmbiguous(exchange, status)) {
+            // A restored job commits its prepared transactions from any host.
+            if (status.state() == LabelState.PREPARE) {
+                fence.checkPrepare(exchange, status);
+            }
             TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
         } else {
             step.accept(exchange, status);

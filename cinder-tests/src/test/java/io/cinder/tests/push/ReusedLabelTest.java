@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ExtendWith(SharedCluster.class)
 class ReusedLabelTest {
     private static final String LABEL = Batches.getLabel(1);
+    private static final String OTHER_HOST = "192.0.2.7";
 
     private final TestCluster cluster;
     private final TwoPhaseClient client;
@@ -33,12 +34,47 @@ class ReusedLabelTest {
 
         abandonRequest(client.createStep(step, LABEL, Batches.formatRows(1, Batches.ROW_COUNT)));
 
-        RawRequest load = client.createStep("load", LABEL, Batches.formatRows(2, Batches.ROW_COUNT));
-        assertThat(client.sendRequest(2, load.withHeader("txn_id", Long.toString(id)))
-                        .get("Status")
-                        .asText())
+        assertThat(sendWithId("load", Batches.formatRows(2, Batches.ROW_COUNT), id))
                 .isEqualTo("OK");
+        assertThat(sendWithId("commit", "", id)).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"prepare", "commit"})
+    void refusesSurvivingSenderThatEndsTransactionBeforeItsLoad(String step) {
+        beginTwice();
+
+        assertThat(client.sendStep(0, step, LABEL)).isEqualTo("FAILED");
+
+        assertThat(client.loadBatch(1, LABEL, 1)).isEqualTo("OK");
         assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"prepare", "commit"})
+    void acceptsOnlyCommitOfPreparedTransactionFromAnotherHost(String step) {
+        beginTwice();
+        client.loadBatch(1, LABEL, 1);
+
+        assertThat(sendFromAnotherHost(step)).isEqualTo("FAILED");
+        assertThat(client.getLabelState(LABEL)).isEqualTo("PREPARE");
+
+        assertThat(client.sendStep(2, "prepare", LABEL)).isEqualTo("OK");
+        assertThat(sendFromAnotherHost("commit")).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
+    @Test
+    void requiresIdToCommitSeveralLoads() {
+        long id = beginTwice();
+        sendWithId("load", Batches.formatRows(1, Batches.ROW_COUNT), id);
+        sendWithId("load", Batches.formatRows(2, Batches.ROW_COUNT), id);
+
+        assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("FAILED");
+
+        assertThat(sendWithId("commit", "", id)).isEqualTo("OK");
         assertThat(client.readBatchIds()).containsExactly(1, 2);
     }
 
@@ -90,9 +126,9 @@ class ReusedLabelTest {
     void refusesLoadByLabelFromAnotherHostButAcceptsItsId() {
         long id = beginTwice();
         RawRequest load = client.createStep("load", LABEL, Batches.formatRows(1, Batches.ROW_COUNT))
-                .withHeader("X-Forwarded-For", "192.0.2.7");
+                .withHeader("X-Forwarded-For", OTHER_HOST);
 
-        assertThat(client.sendRequest(1, load).get("Message").asText()).contains("192.0.2.7", "txn_id");
+        assertThat(client.sendRequest(1, load).get("Message").asText()).contains(OTHER_HOST, "txn_id");
         client.sendRequest(1, load.withHeader("txn_id", Long.toString(id)));
 
         assertThat(client.sendStep(3, "commit", LABEL)).isEqualTo("OK");
@@ -121,6 +157,16 @@ class ReusedLabelTest {
         return client.sendRequest(2, client.createStep("begin", LABEL, ""))
                 .get("TxnId")
                 .asLong();
+    }
+
+    private String sendWithId(String step, String rows, long transactionId) {
+        RawRequest request = client.createStep(step, LABEL, rows).withHeader("txn_id", Long.toString(transactionId));
+        return client.sendRequest(2, request).get("Status").asText();
+    }
+
+    private String sendFromAnotherHost(String step) {
+        RawRequest request = client.createStep(step, LABEL, "").withHeader("X-Forwarded-For", OTHER_HOST);
+        return client.sendRequest(1, request).get("Status").asText();
     }
 
     /// Delivers `request` and discards its response.

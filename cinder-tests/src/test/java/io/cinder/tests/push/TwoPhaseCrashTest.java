@@ -43,6 +43,8 @@ class TwoPhaseCrashTest {
 
         assertThat(client.followRedirects(2, load, response).get("Message").asText())
                 .contains("cannot confirm");
+        assertThat(client.sendStep(2, "prepare", "a")).isEqualTo("FAILED");
+        assertThat(client.sendStep(1, "prepare", "a")).isEqualTo("OK");
         assertThat(client.sendStep(2, "commit", "a")).isEqualTo("OK");
         assertThat(client.readBatchIds()).containsExactly(1);
     }
