@@ -1,5 +1,6 @@
 package io.cinder.storage.compaction;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -156,16 +157,25 @@ public final class Compactor {
         while (enabled && runningCount < maxRunningCount && !queue.isEmpty()) {
             Candidate candidate = queue.removeFirst();
             List<Rowset> inputs = selectInputs(candidate);
-            long inputBytes = inputs.stream().mapToLong(Rowset::getSizeBytes).sum();
+            long inputBytes = sumSizeBytes(inputs);
             boolean large = inputBytes >= LARGE_MERGE_BYTES;
             if (!inputs.isEmpty()
                     && inputBytes < storage.diskMonitor().getUsableBytes()
                     && (!large || runningLargeCount < Math.max(1, maxRunningCount - 1))) {
-                startMerge(
-                        new Merge(candidate, inputs, large, storage.directory().createWriter()));
+                VersionSet versions = VersionSet.unionOf(Lists.transform(inputs, Rowset::getVersions));
+                startMerge(new Merge(
+                        candidate, inputs, versions, large, storage.directory().createWriter()));
                 queue.add(candidate);
             }
         }
+    }
+
+    private static long sumSizeBytes(List<Rowset> rowsets) {
+        long sizeBytes = 0;
+        for (Rowset rowset : rowsets) {
+            sizeBytes += rowset.getSizeBytes();
+        }
+        return sizeBytes;
     }
 
     private List<Rowset> selectInputs(Candidate candidate) {
@@ -196,10 +206,7 @@ public final class Compactor {
     private void startMerge(Merge merge) {
         Replica replica = merge.candidate().replica;
         TableSchema schema = storage.replicas().getSchema(replica);
-        listener.onMergeStarted(
-                replica,
-                merge.getVersions(),
-                merge.inputs().stream().mapToLong(Rowset::getSizeBytes).sum());
+        listener.onMergeStarted(replica, merge.versions(), sumSizeBytes(merge.inputs()));
         merge.candidate().mergingRowsets.addAll(merge.inputs());
         addRunningMerge(merge, 1);
         Futures.addCallback(
@@ -237,7 +244,7 @@ public final class Compactor {
         }
         boolean isSmall = outputs.size() == 1 && outputs.getFirst().sizeBytes() <= MAX_ANNOUNCED_BYTES;
         return new MergeResult(
-                new Rowset(merge.getVersions(), null, outputs),
+                new Rowset(merge.versions(), null, outputs),
                 rowCount,
                 isSmall ? outputs.getFirst().readAllBytes() : null);
     }
@@ -270,11 +277,8 @@ public final class Compactor {
         }
     }
 
-    private record Merge(Candidate candidate, List<Rowset> inputs, boolean large, SegmentFileWriter writer) {
-        VersionSet getVersions() {
-            return inputs.stream().map(Rowset::getVersions).reduce(VersionSet.EMPTY, VersionSet::union);
-        }
-    }
+    private record Merge(
+            Candidate candidate, List<Rowset> inputs, VersionSet versions, boolean large, SegmentFileWriter writer) {}
 
     private record MergeResult(
             Rowset rowset, long rowCount, @Nullable ByteBuffer segmentBytes) {}

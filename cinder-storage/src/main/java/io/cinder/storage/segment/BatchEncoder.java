@@ -24,9 +24,10 @@ public final class BatchEncoder {
         int rowCount = batch.getRowCount();
         int bucketCount = schema.bucketCount();
         groups = ScratchArrays.ensureLength(groups, rowCount);
-        List<ColumnVector> hashVectors = schema.hashColumnIds().stream()
-                .map(columnId -> batch.getVector(schema.getColumnIndex(columnId)))
-                .toList();
+        List<ColumnVector> hashVectors = new ArrayList<>();
+        for (int columnId : schema.hashColumnIds()) {
+            hashVectors.add(batch.getVector(schema.getColumnIndex(columnId)));
+        }
         BucketFunction.computeBuckets(hashVectors, rowCount, bucketCount, groups);
         PartitionIndexer partitions = new PartitionIndexer();
         partitions.addPartitionOffsets(schema, batch, groups);
@@ -39,13 +40,15 @@ public final class BatchEncoder {
         SortedBatch sorted =
                 sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)), rowOrder, rowCount);
         List<List<RowGroup>> tablets = splitByTablet(sorted);
+        List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
+        tablets.forEach(allRowGroups::addAll);
         writer.encodeRowGroups(
-                sorted,
-                tablets.stream().flatMap(List::stream).toList(),
-                columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
-        return tablets.stream()
-                .map(rowGroups -> assembleSegment(schema, partitions, rowGroups))
-                .toList();
+                sorted, allRowGroups, columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
+        List<EncodedSegment> segments = new ArrayList<>(tablets.size());
+        for (List<RowGroup> rowGroups : tablets) {
+            segments.add(assembleSegment(schema, partitions, rowGroups));
+        }
+        return segments;
     }
 
     private List<List<RowGroup>> splitByTablet(SortedBatch sorted) {

@@ -11,6 +11,7 @@ import io.cinder.core.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,7 +26,11 @@ public final class LocalDisk implements Disk, Closeable {
     private final Path root;
     private final FileChannel lockFile;
 
-    private LocalDisk(Path root, FileChannel lockFile) {
+    /// Finding it reads the mount table.
+    private final FileStore fileStore;
+
+    private LocalDisk(Path root, FileChannel lockFile) throws IOException {
+        this.fileStore = Files.getFileStore(root);
         this.root = root;
         this.lockFile = lockFile;
     }
@@ -93,12 +98,12 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public long getUsableBytes() throws IOException {
-        return Files.getFileStore(root).getUsableSpace();
+        return fileStore.getUsableSpace();
     }
 
     @Override
     public long getCapacityBytes() throws IOException {
-        return Files.getFileStore(root).getTotalSpace();
+        return fileStore.getTotalSpace();
     }
 
     @Override
