@@ -17,6 +17,11 @@ it, the others stalled for the whole fault.
 The transfer could not be removed, because the leader calls nodes to run file loads. It now needs no timer and no state
 across terms: relayed heartbeats prove that nodes are up, and name a successor that they reach.
 
+A later promise check dropped all packets to the leader's port. It kept its quorum over the connections that it had opened,
+but relays used another connection, so requests waited 2.0 s for a transfer, whose timer came back. Relays now use Raft's
+connection: either that works, or the followers elect another leader. On real processes, the slowest request of three such
+faults took 0.94, 1.33 and 0.60 s. The second was an election.
+
 ## Elections without a failure
 
 Elections had occurred on a saturated disk and after a restart of all coordinators. Simulated syncs took no time, so the

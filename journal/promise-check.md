@@ -135,3 +135,16 @@ Only at 59e40d4:
 
 The gaps under [Not checked](#not-checked) remain. The two-phase client names its transactions by ID and never reuses a label,
 so these runs do not check the redirects for reused labels.
+
+## Two faults of the leader again
+
+At 1393d1a, [relays](leader-failures.md) use Raft's connection, and [hedges](slow-node-recovery.md) go to the slowest scans.
+The author of both changes ran seed 4 with only these faults, three times each, so this run is not independent. It had no violation.
+
+| Fault | Slowest request of each injection, s |
+|---|---|
+| The leader accepts no packets on its port | 0.94, 1.33, 0.60 |
+| The leader and a node are isolated together | 0.72, 0.65, 0.73 |
+
+An earlier run of the same seed had no CPU priority, at a load average of 37 to 55. It was safe, but six requests took over
+5 s, four of them before the first fault.

@@ -2,6 +2,7 @@ package io.cinder.query.routing;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -50,6 +51,8 @@ public final class DistributedScan {
 
     /// While no node has answered, the scan is more likely large than stalled, so hedging waits this much longer.
     private static final int SILENT_HEDGE_FACTOR = 25;
+
+    private static final int REFUSALS_PER_DELAY = 4;
 
     private static final class Tablet {
         final ScanTarget target;
@@ -293,15 +296,15 @@ public final class DistributedScan {
         }
     }
 
-    /// After a long `delay`, a hedge needs no token.
     private void sendHedges(Duration delay, int refusalCount) {
         List<Tablet> hedgeable = tablets.stream().filter(Tablet::canHedge).toList();
-        boolean isStalled = delay.compareTo(config.hedgeDelay().multipliedBy(SILENT_HEDGE_FACTOR)) >= 0;
-        if (hedgeable.isEmpty() || isStalled || router.getHedgeBudget().tryTakeToken(refusalCount)) {
+        if (hedgeable.isEmpty() || router.getHedgeBudget().tryTakeToken(refusalCount)) {
             sendAttempts(hedgeable, "hedge");
             scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
         } else {
-            hedgeTimer = scheduler.schedule(config.hedgeDelay(), () -> sendHedges(delay, refusalCount + 1));
+            // Under overload every delay is long. A fixed interval would then exempt every scan from the budget.
+            Duration interval = Comparators.max(config.hedgeDelay(), delay.dividedBy(REFUSALS_PER_DELAY));
+            hedgeTimer = scheduler.schedule(interval, () -> sendHedges(delay, refusalCount + 1));
         }
     }
 

@@ -14,7 +14,7 @@ final class HedgeBudget {
     /// The scans that start within one hedge delay at 800 queries a second.
     private static final double MAX_TOKEN_COUNT = 32;
 
-    /// A scan then needs no token, so a stalled node delays it by at most 2 s at the default hedge delay.
+    /// A scan then needs no token, so a stalled node never blocks it.
     private static final int MAX_REFUSAL_COUNT = 50;
 
     private double tokenCount = MAX_TOKEN_COUNT;
