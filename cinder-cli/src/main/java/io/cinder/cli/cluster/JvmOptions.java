@@ -47,8 +47,12 @@ final class JvmOptions {
     private static final int MIN_REGION_COUNT = 128;
     private static final int MAX_REGION_MEBIBYTES = 32;
 
-    /// Holds the young generation and the caches of a busy node, and takes about a second to touch.
-    private static final int MAX_INITIAL_HEAP_MEBIBYTES = 1024;
+    /// Growth touches the new pages within a pause, for up to 4 ms per MiB in a virtual machine. So a heap starts at
+    /// its full size, unless that would delay the start by more than a few seconds.
+    private static final int MAX_INITIAL_HEAP_MEBIBYTES = 2048;
+
+    /// Loads keep little alive, so a larger young generation only costs page faults.
+    private static final int MAX_YOUNG_MEBIBYTES = 256;
 
     private JvmOptions() {}
 
@@ -60,8 +64,7 @@ final class JvmOptions {
         }
         if (process.role() == ProcessRole.COORDINATOR) {
             flags.addAll(readFlags("coordinator-jvm.options"));
-            flags.addAll(chooseCollectorFlags(
-                    options.coordinatorHeapMebibytes, options.coordinatorHeapMebibytes / 2, options));
+            flags.addAll(chooseCollectorFlags(options.coordinatorHeapMebibytes, options));
         } else if (options.smallFootprint) {
             flags.addAll(SMALL_FOOTPRINT_FLAGS);
             flags.add("-XX:SharedArchiveFile=" + ClassArchive.getPath(clusterDirectory));
@@ -70,8 +73,7 @@ final class JvmOptions {
                 flags.addAll(QUERY_NODE_FLAGS);
             }
         } else {
-            int heapMebibytes = getNodeHeapMebibytes(options);
-            flags.addAll(chooseCollectorFlags(heapMebibytes, heapMebibytes, options));
+            flags.addAll(chooseCollectorFlags(getNodeHeapMebibytes(options), options));
             flags.add("--add-modules=jdk.incubator.vector");
         }
         options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
@@ -93,9 +95,8 @@ final class JvmOptions {
         return '"' + flag.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n";
     }
 
-    private static List<String> chooseCollectorFlags(
-            int heapMebibytes, int expectedUseMebibytes, ClusterOptions options) {
-        int initialMebibytes = Math.min(expectedUseMebibytes, MAX_INITIAL_HEAP_MEBIBYTES);
+    private static List<String> chooseCollectorFlags(int heapMebibytes, ClusterOptions options) {
+        int initialMebibytes = Math.min(heapMebibytes, MAX_INITIAL_HEAP_MEBIBYTES);
         List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMebibytes + "m", "-Xms" + initialMebibytes + "m"));
         // In a virtual machine, the first use of a page is slow enough to multiply the length of a collection pause.
         flags.add("-XX:+AlwaysPreTouch");
@@ -106,8 +107,7 @@ final class JvmOptions {
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
         flags.add("-XX:G1HeapRegionSize=" + regionMebibytes + "m");
-        // Loads keep little alive, so a larger young generation only costs page faults.
-        flags.add("-XX:MaxNewSize=" + initialMebibytes / 4 + "m");
+        flags.add("-XX:MaxNewSize=" + Math.min(heapMebibytes / 4, MAX_YOUNG_MEBIBYTES) + "m");
         int processorShare =
                 Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
         flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));
