@@ -10,7 +10,7 @@ public enum WorkClass {
     QUERY,
     /// Compaction, repair, scrub and checkpoints.
     BACKGROUND,
-    /// Reading, encoding and merging the rows of file loads. It has the lowest priority, and may be throttled.
+    /// Reading, encoding and merging the rows of file loads. It has the lowest priority.
     BULK,
     /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.
     BULK_IO

@@ -35,15 +35,12 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private final Scheduler scheduler;
     private final int processorCount;
-    private final BulkThrottle throttle;
     private final Map<WorkClass, ExecutorService> pools = new EnumMap<>(WorkClass.class);
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
         checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
         this.scheduler = scheduler;
         this.processorCount = processorCount;
-        this.throttle =
-                new BulkThrottle(getParallelism(WorkClass.BULK), System::nanoTime, BulkThrottle::readRunQueueNanos);
         for (WorkClass workClass : WorkClass.values()) {
             pools.put(workClass, createPool(workClass));
         }
@@ -51,13 +48,10 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
-        if (workClass == WorkClass.LOAD || workClass == WorkClass.QUERY) {
-            throttle.recordClientWork();
-        }
         CompletableFuture<T> result = new CompletableFuture<>();
         requireNonNull(pools.get(workClass)).execute(() -> {
             try {
-                T value = workClass == WorkClass.BULK ? throttle.runTask(task) : task.call();
+                T value = task.call();
                 scheduler.execute(() -> result.complete(value));
             } catch (Exception failure) {
                 scheduler.execute(() -> result.completeExceptionally(failure));
