@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Each scan of a tablet drops the segments that compaction has replaced. Otherwise, the least recently scanned tablets
 /// lose entries. *Selective* entries, which serve narrow key ranges, go last, so that a full scan cannot evict them.
+///
+/// Other entries replace each other at most once between two calls of [#evictIdleTablets]. Repeated scans of more data
+/// than fits would otherwise get no hits, and would pass all their chunks through the old generation.
 final class ChunkCache {
     private final long maxSizeBytes;
 
@@ -35,6 +38,7 @@ final class ChunkCache {
 
     private final SequencedSet<TabletId> bulkTabletIds = new LinkedHashSet<>();
     private long sizeBytes;
+    private long replacedBulkBytes;
 
     ChunkCache(long maxSizeBytes) {
         this.maxSizeBytes = maxSizeBytes;
@@ -77,15 +81,20 @@ final class ChunkCache {
         bulkTabletIds.removeAll(idleTabletIds);
         idleTabletIds.clear();
         idleTabletIds.addAll(tablets.keySet());
+        replacedBulkBytes = 0;
     }
 
     /// Makes room for an entry. A tablet does not evict its own entries of the same kind, so one that exceeds the cache
     /// keeps its first ones.
     synchronized boolean tryAddBytes(TabletId tabletId, long entryBytes, boolean isSelective) {
         long targetBytes = maxSizeBytes - entryBytes;
-        evictEntries(/* isSelective= */ false, isSelective ? null : tabletId, targetBytes);
         if (isSelective) {
+            evictEntries(/* isSelective= */ false, null, targetBytes);
             evictEntries(/* isSelective= */ true, tabletId, targetBytes);
+        } else if (replacedBulkBytes < maxSizeBytes) {
+            long initialSizeBytes = sizeBytes;
+            evictEntries(/* isSelective= */ false, tabletId, targetBytes);
+            replacedBulkBytes += initialSizeBytes - sizeBytes;
         }
         if (sizeBytes > targetBytes) {
             return false;

@@ -62,6 +62,22 @@ class ChunkCacheTest {
     }
 
     @Test
+    void stopsReplacingChunksForOneIntervalWhenRepeatedScansExceedCache() {
+        SegmentSelection third = createSegment();
+        Supplier<List<ColumnChunk>> scanAllTablets =
+                () -> List.of(scanTablet(1, first), scanTablet(2, second), scanTablet(3, third));
+        var _ = scanAllTablets.get();
+        var _ = scanAllTablets.get();
+        List<ColumnChunk> chunks = scanAllTablets.get();
+
+        assertThat(scanAllTablets.get()).filteredOn(chunks::contains).hasSize(2);
+
+        cache.evictIdleTablets();
+        var _ = scanAllTablets.get();
+        assertThat(scanAllTablets.get()).doesNotContainAnyElementsOf(chunks);
+    }
+
+    @Test
     void keepsSelectiveChunkWhenFullScansExceedCache() {
         SegmentSelection third = createSegment();
         scanTablet(1, first, second, third);
