@@ -101,7 +101,7 @@ public final class StorageService {
         });
 
         var staging = new StagingStore(context, storage);
-        pieceMerger = new PieceMerger(context, storage, peers, checkpointer, mergers, this::checkReady);
+        pieceMerger = new PieceMerger(context, storage, peers, checkpointer, this::checkReady);
         registerHandler(StagePieces.class, staging::stagePieces);
         registerHandler(FetchPiece.class, staging::fetchPiece);
     }

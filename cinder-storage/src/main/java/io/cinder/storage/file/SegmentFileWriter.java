@@ -31,8 +31,8 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     @Override
     public void write(ByteBuffer bytes) throws IOException {
         long requiredBytes = (long) buffer.position() + bytes.remaining();
-        if (requiredBytes > maxSharedSegmentBytes) {
-            DataFile file = flushToDedicatedFile();
+        if (dedicatedFile != null || requiredBytes > maxSharedSegmentBytes) {
+            DataFile file = dedicatedFile != null ? dedicatedFile : moveToDedicatedFile();
             file.writeRange(file.getSizeBytes(), bytes);
             return;
         }
@@ -48,7 +48,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     /// Ends the current segment. The next write starts another.
     public StoredSegment finishSegment() throws IOException {
         if (dedicatedFile != null) {
-            DataFile file = flushToDedicatedFile();
+            DataFile file = dedicatedFile;
             dedicatedFile = null;
             // Syncing a large file here keeps checkpoints short.
             file.sync();
@@ -96,12 +96,10 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
         return segment;
     }
 
-    private DataFile flushToDedicatedFile() throws IOException {
-        if (dedicatedFile == null) {
-            dedicatedFile = directory.createFile(FileKind.SEGMENTS);
-            pinnedFiles.add(dedicatedFile);
-        }
-        dedicatedFile.writeRange(dedicatedFile.getSizeBytes(), buffer.flip());
+    private DataFile moveToDedicatedFile() throws IOException {
+        dedicatedFile = directory.createFile(FileKind.SEGMENTS);
+        pinnedFiles.add(dedicatedFile);
+        dedicatedFile.writeRange(0, buffer.flip());
         buffer.clear();
         return dedicatedFile;
     }

@@ -79,8 +79,9 @@ public final class SegmentMerger {
 
     private ByteBuffer mergeToArray(TableSchema schema, List<Segment> inputs) {
         var merged = new ByteWriter();
-        merged.reserveBytes(
-                Math.toIntExact(inputs.stream().mapToLong(Segment::getSizeBytes).sum()));
+        long inputBytes = inputs.stream().mapToLong(Segment::getSizeBytes).sum();
+        // Merged blocks have wider ranges of values, so the output is often a little larger.
+        merged.reserveBytes(Math.toIntExact(inputBytes + inputBytes / 8));
         try {
             mergeLoadSegments(
                     schema, inputs, bytes -> merged.writeBytes(bytes.array(), bytes.arrayOffset(), bytes.remaining()));

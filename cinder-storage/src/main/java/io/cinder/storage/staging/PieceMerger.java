@@ -47,7 +47,10 @@ public final class PieceMerger {
     private final LocalStorage storage;
     private final PeerClient peers;
     private final Checkpointer checkpointer;
-    private final MergerPool mergers;
+
+    /// Not that of compaction, whose rows have one more column: a merger reallocates its buffers for each new layout.
+    private final MergerPool mergers = new MergerPool();
+
     private final Runnable readinessCheck;
     private final Cache<TransactionId, JobProgress> jobs = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -60,13 +63,11 @@ public final class PieceMerger {
             LocalStorage storage,
             PeerClient peers,
             Checkpointer checkpointer,
-            MergerPool mergers,
             Runnable readinessCheck) {
         this.context = context;
         this.storage = storage;
         this.peers = peers;
         this.checkpointer = checkpointer;
-        this.mergers = mergers;
         this.readinessCheck = readinessCheck;
     }
 
