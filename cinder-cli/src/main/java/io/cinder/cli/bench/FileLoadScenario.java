@@ -8,6 +8,7 @@ import io.cinder.cli.workload.SalesFiles;
 import io.cinder.cli.workload.SalesTable;
 import io.cinder.cli.workload.Traffic;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 
@@ -69,12 +70,12 @@ record FileLoadScenario(BenchContext context) {
     }
 
     private void measureBesidePushes(SalesFiles files, Cost alone) {
-        Traffic baseline = startPeakTraffic();
+        Traffic baseline = startPeakTraffic(context.table());
         try (baseline) {
             baseline.runFor(context.options().getDuration());
         }
         SalesTable table = context.database().createTable("files_beside_pushes", LARGE_SHAPE, context.options().seed);
-        Traffic beside = startPeakTraffic();
+        Traffic beside = startPeakTraffic(context.table());
         double megabytesPerSecond;
         try (beside) {
             long startNanos = System.nanoTime();
@@ -92,6 +93,33 @@ record FileLoadScenario(BenchContext context) {
                 "queryP99Ms",
                 beside.getQueries().getPercentileMillis(99),
                 2 * baseline.getQueries().getPercentileMillis(99));
+        measureControl(Duration.ofSeconds((long) Math.ceil(beside.getPushes().getElapsedSeconds())));
+    }
+
+    /// Repeats both phases on a new table, without the file load. The pushes make the queried table several times
+    /// larger than it was in the baseline, and these figures show what that costs by itself.
+    private void measureControl(Duration loadDuration) {
+        SalesTable table =
+                context.database().createTable("control", context.options().getShape(), context.options().seed);
+        Traffic control = startPeakTraffic(table);
+        long startNanos;
+        try (control) {
+            control.runFor(context.options().getDuration());
+            startNanos = System.nanoTime();
+            control.runFor(loadDuration);
+        }
+        context.report()
+                .addFigure(
+                        "controlPushP99Ms",
+                        control.getPushes()
+                                .selectOverlapping(startNanos, Long.MAX_VALUE)
+                                .getPercentileMillis(99));
+        context.report()
+                .addFigure(
+                        "controlQueryP99Ms",
+                        control.getQueries()
+                                .selectOverlapping(startNanos, Long.MAX_VALUE)
+                                .getPercentileMillis(99));
     }
 
     /// @param load fills a new table, and returns the megabytes of its input
@@ -119,8 +147,8 @@ record FileLoadScenario(BenchContext context) {
         return traffic.getPushes().getMegabytes();
     }
 
-    private Traffic startPeakTraffic() {
-        Traffic traffic = context.createTraffic(context.table(), context.getNodeIndexes());
+    private Traffic startPeakTraffic(SalesTable table) {
+        Traffic traffic = context.createTraffic(table, context.getNodeIndexes());
         traffic.startOpenLoopPushes(
                 context.options().isOpenLoop() ? context.options().pushesPerSecond : PEAK_PUSHES_PER_SECOND,
                 Long.MAX_VALUE);
