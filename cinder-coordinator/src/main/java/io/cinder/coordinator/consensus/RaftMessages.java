@@ -68,6 +68,7 @@ final class RaftMessages {
         };
     }
 
+    /// MicroRaft's builders share no interface with setters, so each case sets the group, sender and term itself.
     static RaftMessage toMessage(GroupMember sender, int term, RaftEnvelope.Payload payload) {
         return switch (payload) {
             case AppendEntries request ->

@@ -1,7 +1,5 @@
 package io.cinder.query.routing;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -21,11 +19,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Collects a fragment's result from the replicas of some tablets. Event loop.
 ///
-/// An *attempt* asks one node for several tablets, and its result cannot be split by tablet. The first attempt whose
-/// whole result has arrived is accepted, and every other attempt that shares a tablet with it is discarded. The reader
-/// sees only accepted attempts, so each tablet contributes exactly once, whenever a node fails.
+/// The first [ScanAttempt] whose whole result has arrived is accepted, and every other attempt that shares a tablet
+/// with it is discarded. The reader sees only accepted attempts, so each tablet contributes exactly once, whenever a
+/// node fails.
 ///
 /// Memory for a page is reserved before it is requested, and the request states that size.
 ///
@@ -54,26 +49,8 @@ public final class DistributedScan {
 
     private static final int REFUSALS_PER_DELAY = 4;
 
-    private static final class Tablet {
-        final ScanTarget target;
-        final List<NodeId> failedNodeIds = new ArrayList<>();
-        final List<Attempt> pendingAttempts = new ArrayList<>();
-        boolean isAccepted;
-
-        Tablet(ScanTarget target) {
-            this.target = target;
-        }
-
-        boolean canHedge() {
-            return !pendingAttempts.isEmpty()
-                    && pendingAttempts.size() < target.nodeIds().size();
-        }
-    }
-
     /// @param encoded in the form of [io.cinder.core.batch.BatchCodec]
     public record Batches(List<ByteBuffer> encoded, boolean isLast) {}
-
-    private record Attempt(RemoteScan scan, List<Tablet> tablets) {}
 
     private final ScanRouter router;
     private final Environment environment;
@@ -82,10 +59,10 @@ public final class DistributedScan {
     private final MemoryAccount memory;
     private final PlanNode fragment;
     private final long deadlineNanos;
-    private final List<Attempt> pendingAttempts = new ArrayList<>();
-    private final List<Attempt> acceptedAttempts = new ArrayList<>();
-    private final Queue<Attempt> readableAttempts = new ArrayDeque<>();
-    private List<Tablet> tablets = List.of();
+    private final List<ScanAttempt> pendingAttempts = new ArrayList<>();
+    private final List<ScanAttempt> acceptedAttempts = new ArrayList<>();
+    private final Queue<ScanAttempt> readableAttempts = new ArrayDeque<>();
+    private List<ScanTablet> tablets = List.of();
     private int nodeCount;
     private int unreadTabletCount;
     /// The size of the batches that the reader holds until its next read.
@@ -130,7 +107,7 @@ public final class DistributedScan {
     }
 
     void start(List<ScanTarget> targets) {
-        tablets = targets.stream().map(Tablet::new).toList();
+        tablets = targets.stream().map(ScanTablet::new).toList();
         unreadTabletCount = tablets.size();
         nodeCount = (int) targets.stream()
                 .flatMap(target -> target.nodeIds().stream())
@@ -140,13 +117,13 @@ public final class DistributedScan {
         scheduleHedge(config.hedgeDelay().multipliedBy(pendingAttempts.size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
     }
 
-    private void sendAttempts(List<Tablet> requestedTablets, String reason) {
+    private void sendAttempts(List<ScanTablet> requestedTablets, String reason) {
         Multiset<NodeId> busyNodeIds = HashMultiset.create();
         pendingAttempts.forEach(attempt ->
                 busyNodeIds.add(attempt.scan().getNodeId(), attempt.tablets().size()));
-        Map<NodeId, List<Tablet>> assignments = new TreeMap<>();
-        for (Tablet tablet : requestedTablets) {
-            chooseNode(tablet, busyNodeIds).ifPresent(nodeId -> {
+        Map<NodeId, List<ScanTablet>> assignments = new TreeMap<>();
+        for (ScanTablet tablet : requestedTablets) {
+            tablet.chooseNode(router::isAvoided, busyNodeIds).ifPresent(nodeId -> {
                 busyNodeIds.add(nodeId);
                 assignments.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(tablet);
             });
@@ -155,23 +132,12 @@ public final class DistributedScan {
                 .forEach(part -> sendAttempt(nodeId, part, reason)));
     }
 
-    /// Ties go to the lowest replica number, so that a repeated query finds its chunks cached.
-    private Optional<NodeId> chooseNode(Tablet tablet, Multiset<NodeId> busyNodeIds) {
-        return tablet.target.nodeIds().stream()
-                .filter(nodeId -> tablet.pendingAttempts.stream()
-                        .noneMatch(attempt -> attempt.scan().getNodeId().equals(nodeId)))
-                .min(Comparator.<NodeId>comparingInt(nodeId -> Collections.frequency(tablet.failedNodeIds, nodeId))
-                        .thenComparing(router::isAvoided)
-                        .thenComparingInt(busyNodeIds::count));
-    }
-
-    private void sendAttempt(NodeId nodeId, List<Tablet> assigned, String reason) {
+    private void sendAttempt(NodeId nodeId, List<ScanTablet> assigned, String reason) {
         if (failure != null) {
             return;
         }
-        List<ScanRequest.TabletVersion> versions = assigned.stream()
-                .map(tablet -> new ScanRequest.TabletVersion(tablet.target.tabletId(), tablet.target.version()))
-                .toList();
+        List<ScanRequest.TabletVersion> versions =
+                assigned.stream().map(ScanTablet::getVersion).toList();
         var request = new ScanRequest.Start(
                 environment.random().nextLong(),
                 router.getClusterEpoch(),
@@ -179,21 +145,22 @@ public final class DistributedScan {
                 versions,
                 getRemainingTime(),
                 Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount));
-        var attempt = new Attempt(new RemoteScan(router, scheduler, nodeId, request, config.windowBytes()), assigned);
+        var attempt =
+                new ScanAttempt(new RemoteScan(router, scheduler, nodeId, request, config.windowBytes()), assigned);
         pendingAttempts.add(attempt);
-        assigned.forEach(tablet -> tablet.pendingAttempts.add(attempt));
+        assigned.forEach(tablet -> tablet.addAttempt(attempt));
         router.countRequest(reason);
         requestPage(attempt, error -> retryAttempt(attempt, error));
     }
 
-    private void requestPage(Attempt attempt, Consumer<CinderException> onFailure) {
+    private void requestPage(ScanAttempt attempt, Consumer<CinderException> onFailure) {
         updateMemoryUsage();
         if (failure == null) {
             Futures.addCallback(attempt.scan().requestPage(), scheduler, page -> receivePage(attempt, page), onFailure);
         }
     }
 
-    private void receivePage(Attempt attempt, Page page) {
+    private void receivePage(ScanAttempt attempt, Page page) {
         attempt.scan().addPage(page);
         updateMemoryUsage();
         if (acceptedAttempts.contains(attempt)) {
@@ -204,7 +171,7 @@ public final class DistributedScan {
         completeRead();
     }
 
-    private void advanceAttempt(Attempt attempt) {
+    private void advanceAttempt(ScanAttempt attempt) {
         boolean isCombined = !isSplit && tablets.size() > 1;
         boolean fitsBuffer = isCombined
                 ? streamAttempts()
@@ -228,15 +195,14 @@ public final class DistributedScan {
         scheduleHedge(getHedgeDelay());
     }
 
-    private void acceptAttempt(Attempt attempt) {
+    private void acceptAttempt(ScanAttempt attempt) {
         removePending(attempt);
         acceptedAttempts.add(attempt);
         readableAttempts.add(attempt);
         long startNanos = attempt.scan().getStartNanos();
-        for (Tablet tablet : attempt.tablets()) {
-            checkState(!tablet.isAccepted, "tabletId=%s was accepted twice", tablet.target.tabletId());
-            tablet.isAccepted = true;
-            for (Attempt competitor : List.copyOf(tablet.pendingAttempts)) {
+        for (ScanTablet tablet : attempt.tablets()) {
+            tablet.markAccepted();
+            for (ScanAttempt competitor : tablet.copyPendingAttempts()) {
                 discardAttempt(competitor);
                 if (competitor.scan().getStartNanos() - startNanos < 0) {
                     router.avoidNode(competitor.scan().getNodeId());
@@ -248,31 +214,27 @@ public final class DistributedScan {
         scheduleHedge(getHedgeDelay().plusNanos(scheduler.getNanoTime() - startNanos));
     }
 
-    private void retryAttempt(Attempt attempt, CinderException error) {
+    private void retryAttempt(ScanAttempt attempt, CinderException error) {
         if (!pendingAttempts.contains(attempt)) {
             return;
         }
         discardAttempt(attempt);
-        attempt.tablets()
-                .forEach(tablet -> tablet.failedNodeIds.add(attempt.scan().getNodeId()));
+        attempt.tablets().forEach(tablet -> tablet.recordFailure(attempt.scan().getNodeId()));
         if (!error.getCode().isRetryable()
                 || getRemainingTime().isZero()
                 || attempt.tablets().stream()
-                        .anyMatch(tablet -> tablet.pendingAttempts.isEmpty()
-                                && tablet.failedNodeIds.size() >= config.maxFailureCount())) {
+                        .anyMatch(tablet -> tablet.hasExhaustedRetries(config.maxFailureCount()))) {
             failScan(error);
             return;
         }
         router.avoidNode(attempt.scan().getNodeId());
-        boolean hasUntriedReplicas = attempt.tablets().stream()
-                .noneMatch(tablet -> tablet.failedNodeIds.containsAll(tablet.target.nodeIds()));
+        boolean hasUntriedReplicas = attempt.tablets().stream().allMatch(ScanTablet::hasUntriedReplica);
         scheduler.schedule(hasUntriedReplicas ? Duration.ZERO : config.retryDelay(), this::sendMissingAttempts);
     }
 
     private void sendMissingAttempts() {
-        List<Tablet> missing = tablets.stream()
-                .filter(tablet -> !tablet.isAccepted && tablet.pendingAttempts.isEmpty())
-                .toList();
+        List<ScanTablet> missing =
+                tablets.stream().filter(ScanTablet::needsAttempt).toList();
         if (isSplit) {
             int requestedCount = unreadTabletCount - missing.size();
             sendAttempts(
@@ -291,13 +253,14 @@ public final class DistributedScan {
 
     private void scheduleHedge(Duration delay) {
         hedgeTimer.cancel();
-        if (failure == null && tablets.stream().anyMatch(tablet -> !tablet.isAccepted)) {
+        if (failure == null && tablets.stream().anyMatch(tablet -> !tablet.isAccepted())) {
             hedgeTimer = scheduler.schedule(delay, () -> sendHedges(delay, 0));
         }
     }
 
     private void sendHedges(Duration delay, int refusalCount) {
-        List<Tablet> hedgeable = tablets.stream().filter(Tablet::canHedge).toList();
+        List<ScanTablet> hedgeable =
+                tablets.stream().filter(ScanTablet::canHedge).toList();
         if (hedgeable.isEmpty() || router.getHedgeBudget().tryTakeToken(refusalCount)) {
             sendAttempts(hedgeable, "hedge");
             scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
@@ -308,12 +271,12 @@ public final class DistributedScan {
         }
     }
 
-    private void removePending(Attempt attempt) {
-        attempt.tablets().forEach(tablet -> tablet.pendingAttempts.remove(attempt));
+    private void removePending(ScanAttempt attempt) {
+        attempt.tablets().forEach(tablet -> tablet.removeAttempt(attempt));
         pendingAttempts.remove(attempt);
     }
 
-    private void discardAttempt(Attempt attempt) {
+    private void discardAttempt(ScanAttempt attempt) {
         removePending(attempt);
         attempt.scan().close();
     }
@@ -335,7 +298,7 @@ public final class DistributedScan {
         }
     }
 
-    private List<ByteBuffer> consumeBatches(Attempt attempt) {
+    private List<ByteBuffer> consumeBatches(ScanAttempt attempt) {
         readerBytes += attempt.scan().getBufferedBytes();
         List<ByteBuffer> batches = attempt.scan().takeBatches();
         if (attempt.scan().isComplete()) {
@@ -370,7 +333,7 @@ public final class DistributedScan {
         }
     }
 
-    private Stream<Attempt> streamAttempts() {
+    private Stream<ScanAttempt> streamAttempts() {
         return Stream.concat(pendingAttempts.stream(), acceptedAttempts.stream());
     }
 
