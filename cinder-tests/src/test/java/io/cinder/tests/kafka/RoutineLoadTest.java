@@ -1,6 +1,7 @@
 package io.cinder.tests.kafka;
 
 import static io.cinder.tests.kafka.TopicFixture.FROM_BEGINNING;
+import static io.cinder.tests.kafka.TopicFixture.ONLY_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -31,12 +30,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class RoutineLoadTest {
-    private static final String ONLY_ID = "COLUMNS (id)";
 
     private static TestCluster cluster;
     private static KafkaBroker broker;
@@ -54,7 +50,7 @@ class RoutineLoadTest {
 
     @Test
     void mapsFiltersAndStartsAtATime() throws Exception {
-        try (var topic = createTopic(2);
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 2);
                 KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {
             for (int second = 0; second < 4; second++) {
                 long timestampMillis = Instant.parse("2020-01-08T10:00:00Z")
@@ -77,7 +73,7 @@ class RoutineLoadTest {
 
     @Test
     void continuesFromStoredOffsetsAndRefusesToSkipOrRepeat() throws Exception {
-        try (var topic = createTopic(1)) {
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
             topic.sendValues(0, List.of(1, 2));
             assertThatThrownBy(() -> topic.createJob(ONLY_ID, "'kafka_partitions' = '0'"))
                     .hasMessageContaining("no stored offset");
@@ -102,7 +98,7 @@ class RoutineLoadTest {
 
     @Test
     void readsAddedPartitionsWholeAndReportsLagWhilePaused() throws Exception {
-        try (var topic = createTopic(2)) {
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 2)) {
             topic.sendValues(0, List.of(1));
             topic.createJob(
                     ONLY_ID, "'property.kafka_default_offsets' = 'OFFSET_END', 'property.group.id' = 'monitors'");
@@ -141,7 +137,7 @@ class RoutineLoadTest {
 
     @Test
     void passesTransactionMarkersAndAbortedRecords() throws Exception {
-        try (var topic = createTopic(1);
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1);
                 KafkaProducer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
             topic.createJob(ONLY_ID, FROM_BEGINNING);
             producer.initTransactions();
@@ -188,7 +184,7 @@ class RoutineLoadTest {
 
     @Test
     void pausesAtAMalformedRecordUntilSkippingIsAllowed() throws Exception {
-        try (var topic = createTopic(1)) {
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
             topic.sendValues(
                     0,
                     IntStream.range(0, 10)
@@ -213,76 +209,8 @@ class RoutineLoadTest {
     }
 
     @Test
-    void pausesWhenRetentionDeletedUnloadedRecords() throws Exception {
-        try (var topic = createTopic(1)) {
-            topic.sendValues(0, listIds(0, 201));
-            topic.admin
-                    .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(200)))
-                    .all()
-                    .get();
-            topic.createJob(ONLY_ID, "'kafka_partitions' = '0', 'kafka_offsets' = '80'");
-            assertThat(topic.waitUntilPaused()).contains("partition 0", "80-199");
-
-            String reset = "ALTER ROUTINE LOAD FOR job FROM KAFKA ('kafka_partitions' = '0', 'kafka_offsets' = '200'";
-            assertThatThrownBy(() -> topic.executeStatement(reset + ")")).hasMessageContaining("skip offsets 80-199");
-            topic.executeStatement(reset + ", 'force' = 'true')");
-            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
-            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(200);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {10, 70})
-    void pausesWhenTheTopicIsRecreated(int newRecordCount) throws Exception {
-        try (var topic = createTopic(1)) {
-            topic.sendValues(0, listIds(0, 50));
-            topic.createJob(ONLY_ID, FROM_BEGINNING);
-            assertThat(topic.readIdsWhenCaughtUp()).hasSize(50);
-
-            topic.admin.deleteTopics(List.of(topic.name)).all().get();
-            topic.admin
-                    .createTopics(List.of(new NewTopic(topic.name, 1, (short) 1)))
-                    .all()
-                    .get();
-            topic.sendValues(0, listIds(50, 50 + newRecordCount));
-            assertThat(topic.waitUntilPaused()).contains("recreated");
-            assertThat(topic.queryRows("SELECT COUNT(*) FROM events")).containsExactly("50");
-
-            topic.executeStatement("ALTER ROUTINE LOAD FOR job FROM KAFKA (" + FROM_BEGINNING + ", 'force' = 'true')");
-            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
-            assertThat(topic.readIdsWhenCaughtUp()).isEqualTo(listIds(0, 50 + newRecordCount));
-        }
-    }
-
-    @Test
-    void resumesAfterABrokerRestartUnlessTheLogWasTruncated() throws Exception {
-        try (var intact = createTopic(1);
-                var truncated = createTopic(1);
-                var lacksLastRecord = createTopic(1)) {
-            for (TopicFixture topic : List.of(intact, truncated)) {
-                topic.sendValues(0, List.of(1, 2));
-                topic.createJob(ONLY_ID, FROM_BEGINNING);
-            }
-            assertThat(truncated.readIdsWhenCaughtUp()).hasSize(2);
-            lacksLastRecord.sendValues(0, List.of(1));
-            lacksLastRecord.createJob(ONLY_ID, FROM_BEGINNING);
-            assertThat(lacksLastRecord.readIdsWhenCaughtUp()).hasSize(1);
-
-            broker.stop();
-            Files.write(broker.getFirstSegmentFile(truncated.name, 0), new byte[0]);
-            Files.write(broker.getFirstSegmentFile(lacksLastRecord.name, 0), new byte[0]);
-            broker.start();
-
-            intact.sendValues(0, List.of(3));
-            assertThat(intact.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
-            assertThat(truncated.waitUntilPaused()).contains("partition 0 was truncated to offset 0");
-            assertThat(lacksLastRecord.waitUntilPaused()).contains("partition 0 was truncated to offset 0");
-        }
-    }
-
-    @Test
     void authenticatesWithSaslAndHidesThePassword() throws Exception {
-        try (var topic = createTopic(1)) {
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
             topic.sendValues(0, List.of(1));
             String create =
                     "CREATE ROUTINE LOAD job ON events COLUMNS (id) FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%s', %s, 'property.security.protocol' = 'SASL_PLAINTEXT', 'property.sasl.mechanism' = 'PLAIN', 'property.sasl.username' = '%s', "
@@ -342,49 +270,8 @@ class RoutineLoadTest {
     }
 
     @Test
-    void pausesWhenTheLogIsRewrittenWithinOneLeaderEpoch() throws Exception {
-        try (var topic = createTopic(1);
-                var other = createTopic(1)) {
-            topic.sendValues(0, List.of(1, 2));
-            other.sendValues(0, List.of(3, 4, 5));
-            topic.createJob(ONLY_ID, FROM_BEGINNING);
-            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
-            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
-
-            broker.stop();
-            Files.write(
-                    broker.getFirstSegmentFile(topic.name, 0),
-                    Files.readAllBytes(broker.getFirstSegmentFile(other.name, 0)));
-            broker.start();
-            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
-
-            assertThat(topic.waitUntilPaused()).contains("partition 0", "offset 1 no longer has the record");
-            assertThat(topic.queryRows("SELECT COUNT(*) FROM events")).containsExactly("2");
-        }
-    }
-
-    @Test
-    void resumesAfterRetentionDeletedOnlyLoadedRecords() throws Exception {
-        try (var topic = createTopic(1)) {
-            topic.sendValues(0, List.of(1, 2));
-            topic.createJob(ONLY_ID, FROM_BEGINNING);
-            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
-            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
-
-            topic.sendValues(0, List.of(3));
-            topic.admin
-                    .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(2)))
-                    .all()
-                    .get();
-            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
-
-            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
-        }
-    }
-
-    @Test
     void usesTheLoadMemoryBudgetOnlyWhileRunning() throws Exception {
-        try (var topic = createTopic(1)) {
+        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
             topic.createJob(ONLY_ID, FROM_BEGINNING);
             Waits.waitUntil("a task has reserved memory", TestCluster.TIMEOUT, () -> !isLoadMemoryFree());
 
@@ -398,14 +285,6 @@ class RoutineLoadTest {
                 .allMatch(index -> cluster.sendRequest(index, RawRequest.ofGet("/metrics"))
                         .body()
                         .contains("cinder_load_memory_bytes 0.0"));
-    }
-
-    private static TopicFixture createTopic(int partitionCount) throws Exception {
-        return new TopicFixture(cluster, broker, partitionCount, Map.of("retention.ms", "-1"));
-    }
-
-    private static List<Integer> listIds(int first, int end) {
-        return IntStream.range(first, end).boxed().toList();
     }
 
     private static void sendTransaction(

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /// A new database with the table `events`, a topic of the same name, and the routine load `job` between them.
 final class TopicFixture implements AutoCloseable {
+    static final String ONLY_ID = "COLUMNS (id)";
     static final String FROM_BEGINNING = "'property.kafka_default_offsets' = 'OFFSET_BEGINNING'";
 
     final String name;
@@ -40,6 +41,11 @@ final class TopicFixture implements AutoCloseable {
         admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(topicSettings)))
                 .all()
                 .get();
+    }
+
+    static TopicFixture createWithoutExpiry(TestCluster cluster, KafkaBroker broker, int partitionCount)
+            throws Exception {
+        return new TopicFixture(cluster, broker, partitionCount, Map.of("retention.ms", "-1"));
     }
 
     KafkaProducer<String, String> createProducer(Map<String, Object> extraSettings) {
