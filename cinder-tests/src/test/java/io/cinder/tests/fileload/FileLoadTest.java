@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinder.cli.Main;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.client.ClientException;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
-import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
@@ -266,23 +264,26 @@ class FileLoadTest {
                     .hasMessageContaining("403")
                     .hasMessageNotContaining(secret);
 
-            CommandOutput output = NativeTool.requireTool("env")
-                    .run(
-                            "AWS_ENDPOINT_URL=" + source.get("s3.endpoint"),
-                            "AWS_REGION=us-east-1",
-                            "AWS_ACCESS_KEY_ID=loader",
-                            "AWS_SECRET_ACCESS_KEY=" + secret,
-                            "AWS_SESSION_TOKEN=",
-                            System.getProperty("java.home") + "/bin/java",
-                            "--class-path=" + System.getProperty("java.class.path"),
-                            Main.class.getName(),
-                            "load",
-                            "--dir=" + cluster.getLocalCluster().getDirectory(),
-                            "--table=" + database + ".sales",
-                            "--label=nightly",
-                            "-ouse_path_style=true",
-                            "-osplit_size=30000",
-                            patterns.getFirst());
+            Map<String, String> environment = Map.of(
+                    "AWS_ENDPOINT_URL",
+                    source.get("s3.endpoint"),
+                    "AWS_REGION",
+                    "us-east-1",
+                    "AWS_ACCESS_KEY_ID",
+                    "loader",
+                    "AWS_SECRET_ACCESS_KEY",
+                    secret,
+                    "AWS_SESSION_TOKEN",
+                    "");
+            CommandOutput output = CommandOutput.runCinder(
+                    environment,
+                    "load",
+                    "--dir=" + cluster.getLocalCluster().getDirectory(),
+                    "--table=" + database + ".sales",
+                    "--label=nightly",
+                    "-ouse_path_style=true",
+                    "-osplit_size=30000",
+                    patterns.getFirst());
             assertThat(output.text()).contains("LOADED: 10000 rows").doesNotContain(secret);
             assertThat(cluster.findFilesContaining(secret)).isEmpty();
             assertThat(job.waitUntilEnded(_ -> {}).errorMessage()).isEmpty();

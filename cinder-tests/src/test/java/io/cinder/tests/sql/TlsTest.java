@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.cli.cluster.ClusterOptions;
+import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.cluster.TemporaryCluster;
 import io.cinder.cli.support.RawHttpClient;
@@ -15,6 +16,7 @@ import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -32,8 +34,7 @@ class TlsTest {
         NativeTool curl = NativeTool.requireTool("curl");
         var certificate = LoopbackCertificate.create(directory);
         String certificateFile = certificate.certificateFile().toString();
-        try (TemporaryCluster temporary = TemporaryCluster.create(
-                createOptions(certificateFile, certificate.keyFile().toString()))) {
+        try (TemporaryCluster temporary = TemporaryCluster.create(createOptions(certificate))) {
             temporary.getCluster().start();
             LocalProcess node = temporary.getCluster().getNodes().getFirst();
 
@@ -78,7 +79,39 @@ class TlsTest {
         }
     }
 
-    private static ClusterOptions createOptions(String certificateFile, String keyFile) {
+    @Test
+    void commandsTrustOnlyTheCertificatesOfCaFile(@TempDir Path otherDirectory) throws IOException {
+        var certificate = LoopbackCertificate.create(directory);
+        String trustedOption = "--ca-file=" + certificate.certificateFile();
+        String otherOption =
+                "--ca-file=" + LoopbackCertificate.create(otherDirectory).certificateFile();
+        Path input = Files.writeString(directory.resolve("numbers.csv"), "4711\n");
+        try (TemporaryCluster temporary = TemporaryCluster.start(createOptions(certificate))) {
+            LocalCluster cluster = temporary.getCluster();
+            var environment =
+                    Map.of("CINDER_PASSWORD", cluster.getClientConfig().password());
+            String urlOption = "--url=" + cluster.getNodes().getFirst().getHttpUrl();
+            String script =
+                    "CREATE DATABASE secure; CREATE TABLE secure.numbers (n INT) PROPERTIES ('replication_num' = '1')";
+
+            CommandOutput refusal = CommandOutput.runCinder(environment, "sql", urlOption, otherOption, script);
+            CommandOutput creation = CommandOutput.runCinder(environment, "sql", urlOption, trustedOption, script);
+            CommandOutput load = CommandOutput.runCinder(
+                    environment, "load", urlOption, trustedOption, "--table=secure.numbers", input.toString());
+
+            assertThat(refusal.exitCode()).isOne();
+            assertThat(refusal.text()).contains("PKIX");
+            assertThat(creation.exitCode()).as(creation.text()).isZero();
+            assertThat(load.exitCode()).as(load.text()).isZero();
+            assertThat(CommandOutput.runCinder("sql", "--dir=" + cluster.getDirectory(), "SELECT n FROM secure.numbers")
+                            .text())
+                    .contains("4711");
+        }
+    }
+
+    private static ClusterOptions createOptions(LoopbackCertificate certificate) {
+        String certificateFile = certificate.certificateFile().toString();
+        String keyFile = certificate.keyFile().toString();
         var options = new ClusterOptions();
         options.nodeCount = 1;
         options.coordinatorCount = 1;
