@@ -30,8 +30,10 @@ final class VerifyContext {
         return nodes;
     }
 
+    /// Has the URLs of [#getClientNodes].
     ClientConfig getClientConfig() {
-        return cluster.clientConfig();
+        ClientConfig config = cluster.clientConfig();
+        return config.withNodeUrls(config.nodeUrls().subList(0, getClientNodes().size()));
     }
 
     /// Returns the nodes that have clients of their own: only a few, so that a large cluster gets the same load.
