@@ -134,7 +134,7 @@ final class ClusterInitializer {
                     "rack",
                     "rack-" + (1 + (processes.indexOf(process) - options.coordinatorCount) % options.rackCount));
         }
-        if (options.smallFootprint) {
+        if (options.smallFootprint && process.parseNumber() > options.queryNodeCount) {
             settings.put("warm-up", "false");
         }
         settings.putAll(options.nodeSettings);

@@ -44,7 +44,7 @@ public final class ClusterOptions {
             names = "--query-nodes",
             paramLabel = "COUNT",
             description =
-                    "With --small-footprint: the first nodes get a 512 MiB heap and the optimizing compiler, to merge the results of large queries.")
+                    "With --small-footprint: the first nodes get a 1 GiB heap, a warm-up and the optimizing compiler, to merge the results of large queries.")
     public int queryNodeCount;
 
     @Option(

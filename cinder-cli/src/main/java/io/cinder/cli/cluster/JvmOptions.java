@@ -38,8 +38,16 @@ final class JvmOptions {
             // Mapping the class archive at a random address would give each process a private copy of it.
             "-XX:ArchiveRelocationMode=0");
 
-    private static final List<String> QUERY_NODE_FLAGS =
-            List.of("-Xmx512m", "-Xms128m", "-Xmn64m", "-XX:TieredStopAtLevel=4", "-XX:ReservedCodeCacheSize=128m");
+    /// The serial collector would use the whole heap, which only several large aggregates at once need.
+    private static final List<String> QUERY_NODE_FLAGS = List.of(
+            "-XX:-UseSerialGC",
+            "-XX:+UseG1GC",
+            "-XX:GCTimeRatio=1",
+            "-Xmx1g",
+            "-Xms320m",
+            "-Xmn64m",
+            "-XX:TieredStopAtLevel=4",
+            "-XX:ReservedCodeCacheSize=128m");
 
     private static final int SMALL_HEAP_MEBIBYTES = 112;
     private static final int MIN_NODE_HEAP_MEBIBYTES = 512;
