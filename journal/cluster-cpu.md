@@ -30,6 +30,44 @@ Single runs, each beside its control unless stated. [jvm-settings.md](jvm-settin
 | Reused log arrays, queued merge fetches, staggered merges, sorted store writes, a memtable filter | Not measured separately | Yes |
 | Peers merge from 116 segments, and pacing starts at 120 | Two tests failed: 50 concurrent loads did not all commit, and pacing halved the rate | No |
 
+## Large batches
+
+A merge of 10 MB pushes has about 1.5 MB, which was too large for an announcement and for one fetch response. For each peer,
+the source read it once to verify and once to send, and the peer read it back. Results of up to 2 MiB now travel in the
+announcement. The table compares aeff456 with f15f8e2, which also has the [shorter kernels](segment-codec.md#instruction-counts).
+The announcement was not timed by itself; the kernels alone cut the merge time by a quarter. It gives medians of three alternating
+runs of 96 x 10 MB on 8 cores.
+
+| CPU-seconds | Before, 20 s of warm-up | After | Before, 50 s | After |
+|---|---|---|---|---|
+| Parse, sort, encode | 3.6 | 3.3 | 3.6 | 3.0 |
+| Merge, copy, checkpoint | 3.7 | 2.0 | 2.5 | 1.8 |
+| JIT compilers | 2.4 | 2.0 | 1.4 | 0.9 |
+| Node event loops, half in the kernel | 1.5 | 1.1 | 1.1 | 1.0 |
+| Log, HTTP and coordinators | 1.3 | 1.3 | 1.2 | 1.0 |
+| MB per CPU-second, each run | 67, 70, 74 | 84, 106, 94 | 87, 92, 90 | 116, 117, 110 |
+
+After 20 s, a node has received only about 300 such pushes. A compilation log showed 3,300 optimized methods per node before
+the measurement and 220 during it, of which 40 were recompilations. So that cost is the end of the warm-up, and no method
+causes it. The default warm-up stayed at 20 s, so that figures remain comparable.
+
+Direct I/O would halve the 0.8 CPU-seconds per GB of merged files, about 2% of the total. It was not built, because queries
+would then read every new merge from the disk.
+
+## The limit at 32 cores
+
+Throughput should triple from 8 to 32 cores, but it only doubles. Independent processes do no better on that machine. Each of
+three runs started one `ParserBenchmark sales:csv:4000` per vCPU; they share no lock, socket or file.
+
+| MB/s, each run | 8 vCPUs | 16 | 32 | 32 against 8 |
+|---|---|---|---|---|
+| Sum of independent parsers | 4,864; 5,352; 5,235 | 9,106; 9,612; 7,505 | 9,087; 10,945; 9,532 | 1.9; 2.0; 1.8 |
+| 10 MB pushes at fb552cc | 683; 718; 657 | | 1,482; 1,347; 1,413 | 2.2; 1.9; 2.2 |
+| The same at 9eeee40, before any tuning | 389; 417; 415 | | 540; 851; 889 | 1.4; 2.0; 2.1 |
+
+The 32 vCPUs deliver the work of about 16 cores, as hardware threads would. The disk is the next limit: Cinder wrote 1.5 to
+1.6 GB/s, and four direct writers reached 1.9 to 2.1. No event loop was over half busy, and 26 to 31% of the vCPU time was idle.
+
 ## Collapse after a cold start
 
 At 67 pushes and 100 queries a second, a cold cluster built a backlog and had not recovered after 150 s. The first guess

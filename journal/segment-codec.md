@@ -76,7 +76,41 @@ on the preceding lookup. A separate test of that pattern cost 1.5 to 1.8 ns per 
 independent address.
 
 The profile is now flat: no method has over 11% of the encoder or 8% of a merge. A chunk is still read five times (copy,
-quote search, hash, index, line count), at an estimated 5 ns per row each. Fusing those passes was not tried.
+quote search, hash, index, line count), at an estimated 5 ns per row each.
+
+## Instruction counts
+
+The flat profile suggested that little was left. Disassembling C2's output showed about twice the expected instructions:
+77 per string lookup, 28 per number, 18 per packed word and 13 per row to build a bit mask. Strided indexes keep their range
+checks, a loop that counts down to a variable is not unrolled, and spilled variables move through vector registers. On a
+saturated machine, two threads share each core, so instructions count for more than latency.
+
+Two builds ran in one JVM and alternated batch by batch (round by round in the rows marked *, where identical builds differed
+by up to 8%). Figures are medians of the changed time over the control's, for 4 MB chunks.
+
+| Change | Stage | Ratio | Kept |
+|---|---|---|---|
+| String keys, hashes and miss masks in vector lanes; only the table reads stay scalar (with the next row)* | Parse | 0.83 | Yes |
+| List delimiters with `compress`, on 512-bit vectors only | Parse | 0.96 | Yes |
+| Count lines one block ahead of the tokenizer, which also loads the block into the cache | Parse | 0.93; 1.00* | Yes |
+| Blocks share one copy of a dictionary of up to 1,024 entries* | First merge; second | 0.82; 0.86 | Yes |
+| Find the end of a tablet's rows by binary search* | Encode | 0.94 | Yes |
+| Pack bits with vector permutations* | Encode; merges | 0.93; 0.97, 0.89 | Yes |
+| Rank strings in row order, and gather the ranks | Encode; merges | 0.96; 0.91, 0.98 | Yes |
+| **All of these** | Parse; encode; merges | **0.72; 0.88; 0.74, 0.86** | |
+| The same with a UUID key; with long strings | Parse, encode | 0.82, 0.96; 0.87, 0.98 | |
+| The same with 64 KB batches and AVX2 | Parse; encode; merges | 0.89; 0.99; 1.06, 0.79 | |
+| Vector gathers | Encode; merges | 1.72; 1.56, 1.48 | No |
+| 4,096 string slots instead of 65,536* | Parse; encode | 0.98; 1.02 | No |
+| No deduplication if half of the strings are distinct* | Parse; encode | 0.97; 1.15 | No |
+| Radix digits of 9 bits* | Encode; merges | 1.06; 1.02, 1.05 | No |
+| A radix sort in place that carries the row index, and prefetched dictionaries | Encode; merges | 0.99; 0.97, 1.00 | No |
+| Copy each column's bounds, so that later loops have no stride | Parse CSV, with AVX2, JSON | 0.96, 1.03, 1.01 | No |
+| Validate a time with one addition | Parse | 1.00 | No |
+
+The wrong guess was that cache misses explain why the load threads cost more in a cluster. With one setting changed on each
+node of one cluster, they used 3.58 s by default, 3.86 with 2 MB chunks, 3.74 with 12 KB blocks and 3.58 with two threads
+instead of six. Hashing each network buffer while it is copied saved 2% on JSON, too little for a callback.
 
 ## Bounding a merge of long strings
 
