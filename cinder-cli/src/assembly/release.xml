@@ -19,11 +19,12 @@
       <outputDirectory/>
       <includes>
         <include>bin/*-jvm.options</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>
