@@ -11,7 +11,6 @@ import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.tests.harness.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -30,16 +29,12 @@ import org.junit.jupiter.api.Test;
 class KafkaEventLogTest {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
+    @AutoClose
     private static KafkaBroker broker;
 
     @BeforeAll
     static void startBroker() throws Exception {
         broker = new KafkaBroker();
-    }
-
-    @AfterAll
-    static void stopBroker() throws IOException {
-        broker.close();
     }
 
     @Test

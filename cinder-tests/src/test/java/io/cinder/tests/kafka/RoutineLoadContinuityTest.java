@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -27,17 +26,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoutineLoadContinuityTest {
 
     private static TestCluster cluster;
+
+    @AutoClose
     private static KafkaBroker broker;
 
     @BeforeAll
     static void startBroker(TestCluster sharedCluster) throws Exception {
         cluster = sharedCluster;
         broker = new KafkaBroker();
-    }
-
-    @AfterAll
-    static void stopBroker() throws IOException {
-        broker.close();
     }
 
     @Test

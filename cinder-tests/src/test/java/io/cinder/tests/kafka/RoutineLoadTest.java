@@ -10,7 +10,6 @@ import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.LoopbackCertificate;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +24,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -35,17 +34,14 @@ import org.junit.jupiter.api.io.TempDir;
 class RoutineLoadTest {
 
     private static TestCluster cluster;
+
+    @AutoClose
     private static KafkaBroker broker;
 
     @BeforeAll
     static void startBroker(TestCluster sharedCluster) throws Exception {
         cluster = sharedCluster;
         broker = new KafkaBroker();
-    }
-
-    @AfterAll
-    static void stopBroker() throws IOException {
-        broker.close();
     }
 
     @Test
