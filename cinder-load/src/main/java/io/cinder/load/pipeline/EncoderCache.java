@@ -6,7 +6,6 @@ import io.cinder.format.InputOptions;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Instant;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /// Keeps the encoders of pushes, whose clients send the same options with every batch. Thread-safe.
 final class EncoderCache {
@@ -16,17 +15,6 @@ final class EncoderCache {
     private static final int WEIGHT_PER_COLUMN = 10;
 
     private record Key(InputOptions options, TableDefinition table) {
-        /// Hashing every option and column would cost more than comparing the few keys of a table.
-        @Override
-        public int hashCode() {
-            return 31 * table.name().hashCode() + options.assignments().hashCode();
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Key key && options.equals(key.options) && table.equals(key.table);
-        }
-
         int getWeight() {
             return options.toString().length()
                     + WEIGHT_PER_COLUMN * table.schema().columns().size();
