@@ -44,8 +44,13 @@ final class PrepareHandler {
         Set<TabletId> refusedTabletIds = findTabletsOverLimit(request);
         return storage.log()
                 .appendSegments(request.transactionId(), selectNewSegments(request, refusedTabletIds))
-                .thenCompose(_ -> fetchIncompleteParts(request, refusedTabletIds))
-                .thenApply(_ -> new Prepare.Response(incarnation, confirmParts(request), refusedTabletIds));
+                .thenCompose(_ -> {
+                    List<Prepare.ConfirmedTablet> confirmed = confirmParts(request);
+                    return confirmed.size() == request.confirmations().size()
+                            ? CompletableFuture.completedFuture(confirmed)
+                            : fetchIncompleteParts(request, refusedTabletIds).thenApply(_ -> confirmParts(request));
+                })
+                .thenApply(confirmed -> new Prepare.Response(incarnation, confirmed, refusedTabletIds));
     }
 
     private Set<TabletId> findTabletsOverLimit(Prepare request) {
