@@ -32,4 +32,4 @@ the system time of the background threads from 7.1 to 1.7 s.
 - That protocol code does not need C2. The directives saved 7.4 s of compilation, but the event loops went from 11.9 to
   15.9 s, and that cost would never end.
 
-[push-overhead.md](push-overhead.md) has later trials.
+[push-overhead.md](push-overhead.md) and [small-pushes.md](small-pushes.md) have later trials.

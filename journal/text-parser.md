@@ -81,8 +81,9 @@ varied twofold, so the measure is the tokenizer's share of the profile divided b
 | No calls for short values, with words for strings | 1.40 | Only without the Vector API |
 | The same, with one 32-byte vector per string | 1.38, 1.19 | Yes |
 
-That is about a fifth of the parser's time. JSON still costs about 1.6 times as much per row as CSV. A structural index
-was not built: it needs about as many instructions per member, and the prototype had gained nothing from one.
+That is about a fifth of the parser's time. By that estimate, JSON still costs 1.6 times as much per row as CSV. A
+structural index was not built: it needs about as many instructions per member, and the prototype had gained nothing
+from one.
 
 ## Files as users save them
 
