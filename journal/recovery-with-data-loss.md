@@ -44,3 +44,10 @@ then deleted it as unassigned. `LostMoveTest` lost its row that way.
 
 Reading the code showed a second way to the same loss: a node of the old epoch could read its assignments before its next
 heartbeat fenced it. That read now needs the current incarnation.
+
+## A sole voter while its learners download
+
+A [run with 100 million labels](scale.md) suggested that such a voter commits nothing. That did not reproduce. In `RestartTest`,
+it commits and reads while both downloads are blocked. So did a real one with 500,000 labels, whose learners were paused for 24 s
+during their downloads. A learner is not healthy until it has caught up, and `cluster start` and the benchmark wait for all
+processes, so that run had no client in those 46 s. It was not repeated with 100 million labels.

@@ -120,7 +120,8 @@ for fsync. Downloads now sync every 4 MiB, and RocksDB starts writeback every Mi
 without priority was slow too: p99 1.3 s, failover 4.2 s. The failovers of 2.9 and 2.1 s are not explained. The leader
 was killed within 30 s of the start, so slow tasks of the log replay may still have extended the election timeout.
 
-One fault remains: after a recovery, the only voter committed nothing for the 46 s in which both learners downloaded.
+After a recovery, no load committed for the 46 s in which both learners downloaded. The benchmark
+[waits for them](recovery-with-data-loss.md#a-sole-voter-while-its-learners-download) before it sends any.
 
 ## Replicas and maintenance, with real nodes
 

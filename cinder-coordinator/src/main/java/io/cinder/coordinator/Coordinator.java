@@ -63,7 +63,7 @@ public final class Coordinator {
         this.name = name;
         this.metrics = new CoordinatorMetrics(registry);
         this.state = loadState();
-        this.polls = new PollService(environment.scheduler(), () -> state.feed());
+        this.polls = new PollService(environment.scheduler(), () -> state.feed(), config.assignmentPageSize());
     }
 
     public StateMachine getStateMachine() {

@@ -11,7 +11,7 @@ import java.time.Duration;
 /// @param tabletRemovalDelay how long dropped and moved replicas stay readable; at least the query timeout
 /// @param historyRetention how long the full record of a closed transaction stays
 /// @param publishFeedBytes the heap for recent publish events
-/// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments ends
+/// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments or events ends
 public record CoordinatorConfig(
         Duration taskInterval,
         Duration nodeTimeout,

@@ -51,30 +51,42 @@ final class CoordinatorFixture {
     static final String DATABASE = "retail";
     static final String TOPIC_ID = "topic-1";
     static final Fingerprint FINGERPRINT = new Fingerprint(1, 2, 3);
-    static final CoordinatorConfig CONFIG = new CoordinatorConfig(
-            Duration.ofMillis(250),
-            Duration.ofSeconds(4),
-            Duration.ofSeconds(10),
-            2,
-            Duration.ofSeconds(5),
-            Duration.ofSeconds(60),
-            30_000,
-            5_000);
+    static final CoordinatorConfig CONFIG = createConfig(5_000);
 
     final Simulation simulation = new Simulation(1);
-    final ScriptedGroup group = new ScriptedGroup(simulation, CONFIG);
-    final SimulatedProcess clientProcess = simulation.addProcess("client");
-    final CoordinatorClient client =
-            new RetryingCoordinatorClient(clientProcess.getEnvironment(), clientProcess.getRpc(), group.getAddresses());
-    final MetadataClient metadata = createMetadataClient();
+    final ScriptedGroup group;
+    final SimulatedProcess clientProcess;
+    final CoordinatorClient client;
+    final MetadataClient metadata;
     final List<ScriptedNode> nodes = new ArrayList<>();
     private long requestCount;
 
     CoordinatorFixture(int nodeCount) {
+        this(nodeCount, CONFIG);
+    }
+
+    CoordinatorFixture(int nodeCount, CoordinatorConfig config) {
+        group = new ScriptedGroup(simulation, config);
+        clientProcess = simulation.addProcess("client");
+        client = new RetryingCoordinatorClient(
+                clientProcess.getEnvironment(), clientProcess.getRpc(), group.getAddresses());
+        metadata = createMetadataClient();
         for (int index = 0; index < nodeCount; index++) {
             nodes.add(new ScriptedNode(this, "node-" + (index + 1)));
         }
         call(new CreateDatabase(createRequestId(), DATABASE, false));
+    }
+
+    static CoordinatorConfig createConfig(int assignmentPageSize) {
+        return new CoordinatorConfig(
+                Duration.ofMillis(250),
+                Duration.ofSeconds(4),
+                Duration.ofSeconds(10),
+                2,
+                Duration.ofSeconds(5),
+                Duration.ofSeconds(60),
+                30_000,
+                assignmentPageSize);
     }
 
     <R> R call(LeaderRequest<R> request) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.ReplicaId;
 import io.cinder.core.id.TabletId;
+import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -51,6 +52,22 @@ class ReplicaMoveTest {
         spare.gaps.clear();
         cluster.advanceSeconds(1);
         assertThat(lost.readAssignments().assignments()).isEmpty();
+    }
+
+    @Test
+    void countsNoOutgoingReplicaAsLagging() {
+        TableDescriptor table = cluster.createTable("sales", 1);
+        lost.gaps.put(cluster.commitLoad(table, "batch", 0).tablets().getFirst().tabletId(), 0L);
+        ScriptedNode spare = addNode();
+        lost.silent = true;
+        while (!readTablets(table).getFirst().replicaNodeIds().contains(spare.getId())) {
+            cluster.advanceSeconds(1);
+        }
+        lost.silent = false;
+        cluster.advanceSeconds(1);
+
+        assertThat(lost.readAssignments().assignments()).hasSize(1);
+        assertThat(cluster.call(new GetClusterStatus()).nodes()).allMatch(node -> node.laggingReplicaCount() == 0);
     }
 
     @Test

@@ -4,6 +4,8 @@ import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeReport;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.publish.PublishEvent;
@@ -48,22 +50,25 @@ public final class LagCalculator {
         }
         Heartbeat heartbeat = report.get().getHeartbeat();
         int laggingCount = feed.findItemsAfter(node.getId(), heartbeat.appliedIndex())
-                .map(unappliedItems -> countLaggingReplicas(report.get(), unappliedItems, logTimeMillis))
+                .map(unappliedItems -> countLaggingReplicas(report.get(), unappliedItems, logTimeMillis, replicaCount))
                 .orElse(replicaCount);
         return new GetClusterStatus.NodeStatus(
                 node.descriptor(),
                 true,
                 replicaCount,
-                Math.min(laggingCount, replicaCount),
+                laggingCount,
                 heartbeat.maxSegmentCount(),
                 heartbeat.usableBytes(),
                 heartbeat.capacityBytes());
     }
 
-    private static int countLaggingReplicas(
-            NodeReport report, List<PublishFeed.Item> unappliedItems, long logTimeMillis) {
+    private int countLaggingReplicas(
+            NodeReport report, List<PublishFeed.Item> unappliedItems, long logTimeMillis, int replicaCount) {
         var laggingIds = new HashSet<>(report.getTabletIdsWithGap());
         for (PublishFeed.Item item : unappliedItems) {
+            if (laggingIds.size() >= replicaCount) {
+                break;
+            }
             if (item.event() instanceof PublishEvent.ReplicasAssigned assigned) {
                 assigned.assignments().stream()
                         .filter(assignment -> assignment.version() > 0)
@@ -75,6 +80,15 @@ public final class LagCalculator {
                         .forEach(binding -> laggingIds.add(binding.manifest().tabletId()));
             }
         }
-        return laggingIds.size();
+        NodeId nodeId = report.getHeartbeat().incarnation().nodeId();
+        laggingIds.removeIf(tabletId -> isOutgoing(tabletId, nodeId));
+        return Math.min(laggingIds.size(), replicaCount);
+    }
+
+    /// An outgoing replica gets no prepares, so under load it always has a gap.
+    private boolean isOutgoing(TabletId tabletId, NodeId nodeId) {
+        return tablets.findTablet(tabletId).stream()
+                .flatMap(tablet -> tablet.getPlacement().outgoing().stream())
+                .anyMatch(outgoing -> outgoing.holder().nodeId().equals(nodeId));
     }
 }

@@ -9,7 +9,9 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.publish.PollPublishes;
+import io.cinder.protocol.publish.PublishEvent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,13 +27,16 @@ public final class PollService {
 
     private final Scheduler scheduler;
     private final Supplier<PublishFeed> feed;
+    private final int pageSize;
     private final ListMultimap<NodeId, WaitingPoll> waitingPolls = ArrayListMultimap.create();
     private boolean notificationScheduled;
 
     /// @param feed returns the feed of the current generation of the state
-    public PollService(Scheduler scheduler, Supplier<PublishFeed> feed) {
+    /// @param pageSize a response ends with the log entry that reaches this count of tablets
+    public PollService(Scheduler scheduler, Supplier<PublishFeed> feed, int pageSize) {
         this.scheduler = scheduler;
         this.feed = feed;
+        this.pageSize = pageSize;
     }
 
     public CompletableFuture<PollPublishes.Response> pollEvents(PollPublishes request) {
@@ -79,9 +84,19 @@ public final class PollService {
         if (items.isEmpty() || request.epoch() != feed.get().getEpoch()) {
             return new PollPublishes.Truncated();
         }
+        var events = new ArrayList<PublishEvent>();
+        int tabletCount = 0;
+        long lastEventIndex = request.afterIndex();
+        for (PublishFeed.Item item : items.get()) {
+            if (tabletCount >= pageSize && item.stamp().logIndex() > lastEventIndex) {
+                return new PollPublishes.Events(lastEventIndex, events);
+            }
+            events.add(item.event());
+            tabletCount += PublishFeed.countTablets(item.event());
+            lastEventIndex = item.stamp().logIndex();
+        }
         // A follower can be behind the node's cursor, which must not move backwards.
         return new PollPublishes.Events(
-                Math.max(request.afterIndex(), feed.get().getLastIndex()),
-                items.get().stream().map(PublishFeed.Item::event).toList());
+                Math.max(request.afterIndex(), feed.get().getLastIndex()), events);
     }
 }

@@ -2,6 +2,7 @@ package io.cinder.coordinator.publish;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.core.id.NodeId;
@@ -54,7 +55,11 @@ public final class PublishFeed {
 
     /// Adds an effect of the entry that is being applied.
     public void addEvent(NodeId nodeId, PublishEvent event) {
-        int tabletCount = switch (event) {
+        addEntry(new int[] {nodeId.value()}, _ -> event, countTablets(event) * RECORD_BYTES);
+    }
+
+    static int countTablets(PublishEvent event) {
+        return switch (event) {
             case PublishEvent.TransactionCommitted committed ->
                 committed.bindings().size();
             case PublishEvent.ReplicasAssigned assigned ->
@@ -62,7 +67,6 @@ public final class PublishFeed {
             case PublishEvent.ReplicasRemoved removed -> removed.tabletIds().size();
             case PublishEvent.TableAltered _ -> 0;
         };
-        addEntry(new int[] {nodeId.value()}, _ -> event, tabletCount * RECORD_BYTES);
     }
 
     /// Adds an event for each holder of `commit`.
@@ -71,21 +75,24 @@ public final class PublishFeed {
     }
 
     /// Returns the node's events after `afterIndex` in order, or nothing if some of them may have been evicted.
+    /// The list is a view that creates each event when it is read.
     Optional<List<Item>> findItemsAfter(NodeId nodeId, long afterIndex) {
         NodeFeed feed = nodeFeeds.get(nodeId.value());
         if (afterIndex < startIndex || (feed != null && afterIndex < feed.evictedThroughIndex)) {
             return Optional.empty();
         }
-        var newestFirst = new ArrayList<Item>();
+        var newestFirst = new ArrayList<Entry>();
         if (feed != null) {
             for (Entry entry : feed.entries.reversed()) {
                 if (entry.stamp().logIndex() <= afterIndex) {
                     break;
                 }
-                newestFirst.add(new Item(entry.stamp(), entry.createEvent().apply(nodeId)));
+                newestFirst.add(entry);
             }
         }
-        return Optional.of(newestFirst.reversed());
+        return Optional.of(Lists.transform(
+                newestFirst.reversed(),
+                entry -> new Item(entry.stamp(), entry.createEvent().apply(nodeId))));
     }
 
     int getEpoch() {
