@@ -7,7 +7,7 @@ pull what they lack after a seal. It was not built. It needs the pull path anywa
 a restart, per-tablet counts for every split, partitions that exist before the input is known to be valid, and handling of
 replica moves during the whole job.
 
-Chosen: a task keeps its whole output on its node and one other, without fsync, and every replica pulls all its pieces.
+Chosen: a task keeps its whole output on its node and one other, without durability, and every replica pulls all its pieces.
 The pieces can be recomputed from the files, so they may be lost. A copy is tied to its holder's incarnation, so the
 coordinator knows exactly which splits a restart affects. The seal shrinks to a revision number: the count of logged split
 results. Durability starts where it matters, at the merged segments that the commit counts.
@@ -84,28 +84,28 @@ pause in proportion to their own time in the run queue while clients are active 
 | Three clusters at once on an overloaded host, data on tmpfs: no pauses; pauses | 774, 415; 231, 307, 349 | 996, 533; 454, 465, 474 | 45%; 38-44% |
 | The same with pauses, and G1's marking threshold fixed at 62% | 222, 207, 430 | 345, 291, 645 | 42-44% |
 
-The pauses stay for the gain in push latency. The fixed threshold was not resolved, and is not set. With 1 GB heaps, marking
-still restarts about three times a second, with remark pauses of 15 to 34 ms; a query waits for the slowest of four nodes.
+The pauses were kept at first. With 1 GB heaps, marking still restarted about three times a second, with remark pauses
+of 15 to 34 ms. [file-load-interference.md](file-load-interference.md) finds the causes, and removes the pauses.
 
 ## 3 TB on 240 nodes: an extrapolation
 
-This scales run 5: 91 MB/s per node alone and 47 MB/s beside pushes, with three slots and two vCPUs per node. That run has
-the same 256 tablets, and nearly the same split and piece sizes. It assumes an encoded size of 0.157 of the input, equal
-tablets, and that merging took half of the measured time. At 3 TB, merging takes 3.75 times as long per byte: it needs a
-second pass, and a node with 4 of the 768 replicas needs two rounds of its slots where the mean is 1.07.
+This scales the [20 GB run](file-load-interference.md#result): 98 MB/s per node alone and 74 MB/s beside pushes, with
+three slots and two vCPUs per node. That run has the same 256 tablets, and the same split and piece sizes. It assumes an
+encoded size of 0.157 of the input, equal tablets, and that merging and copying took half of the measured time. One slot
+then merges 66 MB of input a second alone, and 49 beside pushes. At 3 TB, a slot merges a tablet's 11.7 GB in two passes.
 
 | Quantity | Value |
 |---|---|
-| Time alone, for 12.5 GB per node | 5.4 minutes: 68 s of splits and 256 s of merges |
-| Time beside pushes at the measured rate per node | 10.5 minutes |
-| The same, if failures repeat the whole merge step | 19 minutes; the target is 30 |
-| CPU time | 60,000 CPU-seconds, plus up to half for the second pass |
-| Splits of 128 MiB, each one log command | 22,400, at up to 330 a second |
+| Time alone, for 12.5 GB per node | 7 minutes: 64 s of splits and 357 s of merges |
+| Time beside pushes at the measured rate per node | 9.4 minutes: 85 s and 476 s |
+| The same, if failures repeat the whole merge step | 17 minutes; the target is 30 |
+| CPU time | 40,000 CPU-seconds, plus up to half for the second pass |
+| Splits of 128 MiB, each one log command | 22,400, at up to 350 a second |
 | Coordinator polls | Two a second for each of 720 tasks: 1,440 a second |
-| Pieces | 5.7 million of 82 KB; each node holds 48,000 and fetches 72,000 |
-| Segments | 175 of 10 MB per replica, merged again to 16: 12,288 in all |
+| Pieces | 5.7 million of 82 KB; each node holds 48,000, and each merge fetches 22,400 |
+| Segments | 175 of 10 MB per tablet, merged again to 16: 12,288 on all replicas |
 | Commit entry | 256 manifests and 240 acknowledgements |
 
-The measurement read its input from memory and used loopback. The split times need 23 to 44 GB/s from the source, which is
-the likely limit: at 5 GB/s, splits take 10 minutes and the worst case above 27. One thread merges each replica, so a
-tablet of over twice the mean size extends the merge step in proportion.
+The measurement read its input from a local disk and used loopback. The split times need 35 to 47 GB/s from the source,
+which is the likely limit: at 5 GB/s, splits take 10 minutes and the worst case 26. One thread merges each tablet, so a
+tablet above the mean size extends the merge step in proportion.
