@@ -22,6 +22,9 @@ Repair, the first suspect, needed no change: it copies about 200 MB in merged se
 | All four | 8 | 88, 83, 130 | 150, 152, 150 | 2.8 |
 
 With the first three, `pause-node` missed in its recovery: query p99 805 ms (779), and a retry of 646 ms (236).
+With all four, push p99 was 71, 59 and 120 ms (127) and the retry 39 ms, but query p99 was 95, 97 and **389 ms** (290). The
+first second after the pause had a query of 440 ms, whose cause is unknown. That run reported a catch-up of 0.6 s, although 17
+replicas had gaps after 2 s. A heartbeat carries the current cursor, but the gaps of the last checkpoint.
 
 ## A restart at 67 pushes and 100 queries a second
 
