@@ -25,7 +25,7 @@ final class FailureDetector {
     /// Longer than the gaps between the slow syncs of a saturated disk.
     private static final long MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
 
-    /// Over a second of entries at the design rate. A task that applies more catches up, which its peers need not do.
+    /// A task that applies more entries restores or replays the log, which a running leader need not do.
     private static final int MAX_CURRENT_ENTRY_COUNT = 128;
 
     private record SlowTask(long endNanos, long durationNanos) {}
