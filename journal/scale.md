@@ -5,7 +5,8 @@ with other load tests, each pinned to its own cores. Every figure is one run.
 Tail latencies are noisy: one unchanged cluster gave a
 commit p99 of 51 ms, and of 152 ms under a minute later. Coordinators are always real processes. Nodes are simulated
 (real sockets and protocol, no storage) in the first three sections, and real processes in the others. Simulated nodes
-log a begin and a commit per load, although a short push now logs one command.
+logged a begin and a commit per load, except in the runs under [Deferred begin](#deferred-begin) and
+[Failover after a restart](#failover-after-a-restart).
 
 ## 1,000 simulated nodes and a million replicas
 
@@ -68,12 +69,28 @@ none can have replaced it. Saturation rose from 966 to 1,533-2,013 loads/s. The 
   leader's CPU use stayed at 0.70 cores. The nodes' rose from 0.77 to 1.12 cores, and p50 from 16 to 23 ms. Followers
   were not measured. It stays.
 
-### What limits it now
+### What limited it
 
 Eight cores saturate no later than four, because one event loop does the leader's work. At the design rate its CPU time
 is 25% applying entries, 23% socket writes, 15% handling requests and 7% periodic tasks. Saturation was not profiled.
 Tasks over 12 ms, traced with 100,000 replicas, were mostly fsyncs on the shared disk (up to 35 ms), young collections
 (up to 28 ms) and RocksDB checkpoints (38-50 ms).
+
+### Deferred begin
+
+Simulated nodes now send `ReserveTransaction` and `BeginAndCommit`, as a short push does. They do not run
+`LoadTransaction`, which needs the placement of each table on every node, and connections between all nodes. All runs had 8 cores.
+
+| Beside it on the machine | Load p50 / p99, ms | Failover, ms | Saturation, loads/s |
+|---|---|---|---|
+| One control-plane run with 3 nodes; other tests may have been starting | 2.6 / 22 | 848 | 2,723 |
+| That, and push and file load benchmarks on the same disk | 6.7 / 57 | 849 | 2,976 |
+| The same | 5.1 / 133 | 787 | 2,537 |
+| Only a history check and the start of a small cluster; a later build | 2.4 / 30 | 858 | 2,726 |
+
+I attribute the two misses to fsyncs on the shared disk, but did not trace them. At saturation, the leader's event loop is
+about 90% busy. Of its time, 23% applies entries, 17% writes to sockets, 17% builds and encodes publish events, and 8%
+computes the lag of replicas for a metric.
 
 ## Labels: 10 million, through Raft
 
@@ -117,11 +134,25 @@ In every run, all 10,028 sampled old labels returned their original transaction.
 In run 0 the leader used only 0.12 cores, and 19 GB of downloads had just reached the same disk. I took it to be waiting
 for fsync. Downloads now sync every 4 MiB, and RocksDB starts writeback every MiB. Load p99 during a download fell from
 11.7 s to 469 ms, but later runs also had CPU priority, so the gain of the change by itself is unknown. An empty cluster
-without priority was slow too: p99 1.3 s, failover 4.2 s. The failovers of 2.9 and 2.1 s are not explained. The leader
-was killed within 30 s of the start, so slow tasks of the log replay may still have extended the election timeout.
+without priority was slow too: p99 1.3 s, failover 4.2 s. The failovers of 2.9 and 2.1 s have [another cause](#failover-after-a-restart).
 
 After a recovery, no load committed for the 46 s in which both learners downloaded. The benchmark
 [waits for them](recovery-with-data-loss.md#a-sole-voter-while-its-learners-download) before it sends any.
+
+### Failover after a restart
+
+A follower waits four times as long as its second-slowest task of the last 30 s. Both slow runs had reused a directory, so
+I logged slow tasks and repeated them: three runs on one directory, with the leader killed about 25 s after each start.
+
+| | First run, no log to replay | Second | Third |
+|---|---|---|---|
+| Before | 827 ms | 1,558 ms | 3,690 ms |
+| A task that applies over 128 entries does not count | 799 ms | 803 ms | 832 ms |
+
+In the second run before the change, the follower that won had logged tasks of 334 and 2,114 ms while it started, and
+4 x 334 ms plus an election gives the 1,558. A leader that is replaying is covered separately, by the length of the log.
+Each member still logs one or two slow tasks at its start, which apply few entries in a cold JVM. A failover is delayed
+only if all followers have two.
 
 ## Replicas and maintenance, with real nodes
 
@@ -186,6 +217,71 @@ and the fault windows are unknown. Up to 7% of the CPU time was stolen by the ho
 - **Files doubled** on replicas after a query node was killed, and shrank about 5 minutes later: its open scans pinned them
   until the query timeout. Scans now have a 30 s lease, which these runs lacked.
 - **Merges and the disk reserve** now follow the heap. With 4 GB reserved, file loads would have stopped at 8 GB free.
+
+### 240 nodes
+
+Twenty minutes store 33 GB: 315 MB on each of the 96 nodes with a sales replica, and 19 MB on the others. The disk has
+25 GB, so 12 GB go to tmpfs. Of 65 GB of memory, the coordinators, 8 query nodes, clients and kernel take 11, and the page
+cache needs 3. That leaves 168 MB for each other node, which took 208 MB.
+
+| Nodes | Build | Faults | Push p50 / p99, ms | Selective query p50, ms | Outcome |
+|---|---|---|---|---|---|
+| 176 | Before | 22 | 221 / 1,223 | Over 2,000 | 59% of queries failed. I stopped it after 7 of 12 final reads, with 3 GB of memory left |
+| 240 | Changes 1 to 4 | 61 | 97 / 726 | 579 | 342 of 24,170 queries refused. The Kafka check then exceeded a small node's query memory, so there were no final reads and no report. The history has no other violation |
+| 240 | Changes 1 to 5, and other speed work | 67 | 96 / 798 | 457 | Complete, with no violation. Worst fault window 2,609 ms. Of 24,788 queries, 19 failed and 898 took over 2 s |
+
+The selective queries and the first two rows come from a temporary log of each request. In the last two, the coordinators and the benchmark had
+nice -10, in place of machines of their own; the warm-up took 30 s instead of 15; and glibc had two arenas. So no
+change's own gain in latency is known, and the shares below are from profiles.
+
+**Why queries failed.** I expected faulty replicas, and the log showed none as a cause. The benchmark counted three things:
+
+- Queries to a node that was itself down, or had just restarted. A refused connection was even reported as a timeout.
+- The largest store's query, 1% of all, which groups up to 53 million rows into 120,000 products. From minute 2 it outlasted
+  the 2 s that were meant for the retries of pushes.
+- Selective queries beyond the chunk cache: 3% in minute 7, 70% in minute 9, and about 95% from minute 13.
+
+The first two probably explain the 2.4% on 96 nodes. Queries now run to their end, are checked, and go to a second node if
+theirs gives no response. Those over 2 s are still counted, as slow.
+
+1. **Socket buffers.** Zeroing memory was 2.3% of the nodes' CPU time. With a heap of up to 512 MiB, Netty pools no large
+   buffers, so every read allocated 256 KiB, on coordinators too. A system property turns that off. Prometheus's exemplar
+   timer took another 0.8%.
+2. **Blocks in the cache.** A selective query needs a few hundred rows of each segment, but kept whole chunks of 65,536
+   with their dictionaries. It now keeps decoded blocks of 1,024 rows with only their strings, and builds a run index only
+   if the row group's minimum and maximum overlap its range. Dictionaries and indexes were 28% of scan time each in
+   minute 10. In minute 14, with 8 MB of cache instead of 10, they are under 5% and about 6%. I did not try decoding fewer dictionary
+   entries: by calculation, reading the chunks would still have copied 11 GB/s.
+3. **JVM flags.** One run of 240 nodes gave each seventh node other flags. The table has the nodes without a sales replica
+   after 3 minutes, 11 to 25 per row; those with one were too few and too unequal to compare.
+
+   | Flags, beside a 128 MB heap and the serial collector | CPU, millicores | Private memory, MB |
+   |---|---|---|
+   | Native memory tracking only | 73 | 164 |
+   | Huge pages | 70 | 165 |
+   | The optimizing compiler | 73 | 198 |
+   | The parallel collector | 73 | 164 |
+   | 96 MB | 73 | 154 |
+   | 96 MB, huge pages, a young generation of 8 MB instead of 16 | 67 | 153 |
+   | No dead space after a collection, no soft references kept, later promotion | 72 | 155 |
+
+   The profile now combines the last two, without later promotion, and has one small Netty arena. The heap is 112 MB,
+   because 96 would leave a scan only 12 MB for 120,000 groups.
+4. **Traffic stops with the faults.** It ran on through the final reads, and took 3 GB more.
+5. **Query nodes** have 1 GiB, G1 and the warm-up. With 512 MiB, three large aggregates of 50 MB filled the query pool, and
+   a restarted node's first queries took 6 s. The verifier now sends all its statements to these nodes.
+
+The last run had 26 changes of leader, 35,269 commits and 33,200 reads of the verifier, and all 12 final reads. It ended
+with 6 GB of memory and 4 GB of disk free; a small node took 155 MB. What remains:
+
+- **Refused queries.** The log has 18 of the 19: all were the largest store's query, refused with a retryable `OVERLOADED`
+  because several held up to 100 MB each on one node. They overlap because they take up to 32 s: a scan with a large result
+  starts again, and then reads only four tablets at a time. None of the verifier's reads that could choose a replica failed.
+- **The first 20 s** were the slowest, with a push p99 of 2.7 s, when the file load and the verifier reach cold code. The
+  first fault fell there. From then on, no push took over 2.2 s.
+- **The processors are about 90% busy**, so these latencies say little about 240 machines.
+- **A starved node ran out of heap.** In a trial of three 128 MB nodes on the overloaded development machine, one exited
+  while pushes timed out around it. I did not find the cause.
 
 ## Questions that need several machines
 
