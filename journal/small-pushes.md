@@ -49,6 +49,13 @@ delay and that of the segment log. It also ended the pause after a body's last b
 We wrongly expected the same gain on the faster machine. There, a 64 KB push takes under 10 ms, so the clients were already
 nearly one group, and doubled delays gained nothing. At 67 pushes and 100 queries a second, push p99 was 25 ms afterwards.
 
+Three alternating runs of 4410ea6 and its parent, with eight clients on 8 quiet vCPUs, isolate the change:
+
+| Batch | MB per CPU-second, before | After | Push p50 ms, before | After |
+|---|---|---|---|---|
+| 64 KB | 10.4, 9.4, 9.9 | 11.2, 9.3, 11.5 | 11, 13, 13 | 11, 14, 10 |
+| 1 MB | 62, 53, 60 | 64, 57, 68 | 23, 27, 25 | 27, 29, 26 |
+
 ## JVM flags
 
 Equal runs differed by up to 50%. So each node of one cluster got its own flags, through
