@@ -92,4 +92,5 @@ The other work may have slowed the load alone and the baseline, which would loos
 fsyncs may also have slowed the load. Against the control, which ran on a quieter machine, both latencies more than doubled.
 
 The nodes had eight full collections of 191 to 245 ms, four of them during the load beside pushes. They left 390 to 590 MB
-live, so the fixed threshold has little room on a 1 GiB heap. A lower one was not measured.
+live, so the fixed threshold has little room on a 1 GiB heap. A threshold of 55% with a reserve of 20% still had seven, and
+about 200 marking cycles per node. That run shared the machine too, and reached its time limit before its report.
