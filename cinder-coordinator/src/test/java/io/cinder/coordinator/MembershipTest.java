@@ -26,6 +26,17 @@ class MembershipTest {
     private final ScriptedNode node = cluster.nodes.getLast();
 
     @Test
+    void marksNodeDeadThatDoesNotReturnInNewEpoch() {
+        node.silent = true;
+        cluster.group.startEpoch();
+        cluster.nodes.subList(0, 2).forEach(ScriptedNode::restart);
+
+        cluster.advanceSeconds(6);
+
+        assertThat(readStates()).containsExactly(NodeState.ALIVE, NodeState.ALIVE, NodeState.DEAD);
+    }
+
+    @Test
     void keepsRunningIncarnationWhenRegistrationsAreRepeated() {
         RegisterNode oldRegistration = node.registration;
         Heartbeat oldHeartbeat = node.createHeartbeat(0);

@@ -105,11 +105,7 @@ public final class NodeRegistry {
     }
 
     public boolean isCurrent(NodeIncarnation incarnation) {
-        NodeRecord node = nodes.get(incarnation.nodeId());
-        return node != null
-                && !node.isRemoved()
-                && node.descriptor().incarnation().equals(incarnation)
-                && !isOfEarlierEpoch(incarnation);
+        return isNewest(incarnation) && !isOfEarlierEpoch(incarnation);
     }
 
     /// Throws `STALE_INCARNATION` unless `incarnation` is its node's newest.
@@ -127,6 +123,13 @@ public final class NodeRegistry {
         NodeRecord node = nodes.get(incarnation.nodeId());
         return isOfEarlierEpoch(incarnation)
                 || (node != null && node.descriptor().incarnation().number() >= incarnation.number());
+    }
+
+    private boolean isNewest(NodeIncarnation incarnation) {
+        NodeRecord node = nodes.get(incarnation.nodeId());
+        return node != null
+                && !node.isRemoved()
+                && node.descriptor().incarnation().equals(incarnation);
     }
 
     private boolean isOfEarlierEpoch(NodeIncarnation incarnation) {
@@ -195,7 +198,8 @@ public final class NodeRegistry {
     }
 
     private void updateNode(UpdateNode command) {
-        if (!isCurrent(command.incarnation())) {
+        // A recovery voids every incarnation, but a node that does not return must still be marked dead.
+        if (!isNewest(command.incarnation())) {
             return;
         }
         NodeRecord node = getNode(command.incarnation().nodeId());
