@@ -104,3 +104,10 @@ after recovery, and the simulated ones started their services in another order. 
 At 021afba, all 100,000 ran again: 1,884,214 faults, 14,994,194 labels and 6,290,107 checked reads, with no wrong answer. Three
 failed: 16157, 93209, and 79734, whose trace shows the same cause as 93209. The last two pass with the change of 0c04ac8
 applied to that build. The other seeds have not been run with it.
+
+## 100,000 seeds before the release
+
+At 63b7358, they found no wrong answer, and the three seeds above passed. Seeds 8480 and 28510 stalled. In both, a node stayed
+paused after a coordinator recovery. The recovery had voided its incarnation, so the state machine ignored the command that marks
+it dead, which the leader logged about a hundred times. Such a node would never have been replaced. 1520e0f accepts that command
+for a node's newest incarnation of any epoch.
