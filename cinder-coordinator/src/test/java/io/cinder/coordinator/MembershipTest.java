@@ -146,6 +146,24 @@ class MembershipTest {
     }
 
     @Test
+    void countsMissedCommitsAsLagUntilResumedNodeWritesCheckpoint() {
+        cluster.commitLoad(table, "applied", 0);
+        cluster.advanceSeconds(1);
+        node.maxDurableIndex = cluster.group.getLastIndex();
+        node.silent = true;
+        cluster.commitLoad(table, "missed", 0);
+        cluster.advanceSeconds(2);
+
+        node.silent = false;
+        cluster.advanceSeconds(1);
+        assertThat(readNodeStatus().laggingReplicaCount()).isEqualTo(2);
+
+        node.maxDurableIndex = Long.MAX_VALUE;
+        cluster.advanceSeconds(1);
+        assertThat(readNodeStatus().laggingReplicaCount()).isZero();
+    }
+
+    @Test
     void separatesIdsAndVersionsWhenEpochStarts() {
         TabletId tabletId =
                 cluster.commitLoad(table, "survived", 0).tablets().getFirst().tabletId();

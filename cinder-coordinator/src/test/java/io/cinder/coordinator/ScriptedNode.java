@@ -27,6 +27,7 @@ final class ScriptedNode {
     ClusterIdentity cluster;
     boolean silent;
     long maxReportedIndex = Long.MAX_VALUE;
+    long maxDurableIndex = Long.MAX_VALUE;
 
     private final CoordinatorFixture fixture;
     private final String name;
@@ -79,7 +80,7 @@ final class ScriptedNode {
                 incarnation,
                 ++sequenceNumber,
                 logIndex,
-                logIndex,
+                Math.min(logIndex, maxDurableIndex),
                 1,
                 1L << 39,
                 1L << 40,

@@ -9,9 +9,13 @@ import java.util.Set;
 
 /// What one incarnation of a node has told this leader. Confined to the event loop.
 public final class NodeReport {
+    /// Three heartbeat intervals, so that figures are at most 2 s old. A node is silent after that.
+    public static final long MAX_HEARTBEAT_AGE_MILLIS = 1500;
+
     private final Map<TabletId, Long> contiguousVersionsWithGap = new HashMap<>();
     private Heartbeat heartbeat;
     private long receiveLogTimeMillis;
+    private long resumeLogTimeMillis;
 
     /// Whether the gaps are those of `heartbeat`. Its durable index means nothing without them.
     private boolean gapsComplete;
@@ -30,6 +34,11 @@ public final class NodeReport {
         return receiveLogTimeMillis;
     }
 
+    /// Returns when heartbeats last resumed after a silence, or 0.
+    public long getResumeLogTimeMillis() {
+        return resumeLogTimeMillis;
+    }
+
     public Set<TabletId> getTabletIdsWithGap() {
         return Collections.unmodifiableSet(contiguousVersionsWithGap.keySet());
     }
@@ -40,6 +49,9 @@ public final class NodeReport {
 
     void applyHeartbeat(Heartbeat next, long logTimeMillis) {
         if (next.sequenceNumber() > heartbeat.sequenceNumber()) {
+            if (logTimeMillis - receiveLogTimeMillis > MAX_HEARTBEAT_AGE_MILLIS) {
+                resumeLogTimeMillis = logTimeMillis;
+            }
             mergeGaps(next.gaps());
             heartbeat = next;
             receiveLogTimeMillis = logTimeMillis;

@@ -17,11 +17,12 @@ import java.util.Optional;
 ///
 /// A replica lags if it has a gap, if its node is silent, or if its node has not applied an old event of its tablet.
 public final class LagCalculator {
-    /// Three heartbeat intervals, so that the figures are at most 2 s old.
-    private static final long MAX_HEARTBEAT_AGE_MILLIS = 1500;
 
     /// Two heartbeat intervals: a node that keeps up has reported the event by then.
     private static final long MAX_EVENT_AGE_MILLIS = 1000;
+
+    /// Counting delays commits. All replicas of a node that is further behind count as lagging.
+    private static final int MAX_COUNTED_BINDINGS = 10_000;
 
     private final TabletDirectory tablets;
     private final PublishFeed feed;
@@ -37,7 +38,8 @@ public final class LagCalculator {
         int replicaCount = tablets.getNodeTablets(node.getId()).size();
         Optional<NodeReport> report = heartbeats
                 .findReport(node.getId())
-                .filter(candidate -> logTimeMillis - candidate.getReceiveLogTimeMillis() <= MAX_HEARTBEAT_AGE_MILLIS);
+                .filter(candidate ->
+                        logTimeMillis - candidate.getReceiveLogTimeMillis() <= NodeReport.MAX_HEARTBEAT_AGE_MILLIS);
         if (report.isEmpty()) {
             return new GetClusterStatus.NodeStatus(
                     node.descriptor(),
@@ -49,7 +51,7 @@ public final class LagCalculator {
                     node.space().capacityBytes());
         }
         Heartbeat heartbeat = report.get().getHeartbeat();
-        int laggingCount = feed.findItemsAfter(node.getId(), heartbeat.appliedIndex())
+        int laggingCount = findUnappliedItems(node.getId(), report.get())
                 .map(unappliedItems -> countLaggingReplicas(report.get(), unappliedItems, logTimeMillis, replicaCount))
                 .orElse(replicaCount);
         return new GetClusterStatus.NodeStatus(
@@ -62,12 +64,22 @@ public final class LagCalculator {
                 heartbeat.capacityBytes());
     }
 
+    /// A heartbeat has the gaps of the last checkpoint, so events that a silent node missed count until it writes one.
+    private Optional<List<PublishFeed.Item>> findUnappliedItems(NodeId nodeId, NodeReport report) {
+        Heartbeat heartbeat = report.getHeartbeat();
+        return feed.findItemsAfter(nodeId, heartbeat.durableIndex())
+                .filter(items ->
+                        !items.isEmpty() && items.getFirst().stamp().logTimeMillis() < report.getResumeLogTimeMillis())
+                .or(() -> feed.findItemsAfter(nodeId, heartbeat.appliedIndex()));
+    }
+
     private int countLaggingReplicas(
             NodeReport report, List<PublishFeed.Item> unappliedItems, long logTimeMillis, int replicaCount) {
         var laggingIds = new HashSet<>(report.getTabletIdsWithGap());
+        int bindingCount = 0;
         for (PublishFeed.Item item : unappliedItems) {
-            if (laggingIds.size() >= replicaCount) {
-                break;
+            if (bindingCount > MAX_COUNTED_BINDINGS) {
+                return replicaCount;
             }
             if (item.event() instanceof PublishEvent.ReplicasAssigned assigned) {
                 assigned.assignments().stream()
@@ -75,6 +87,7 @@ public final class LagCalculator {
                         .forEach(assignment -> laggingIds.add(assignment.tabletId()));
             } else if (item.event() instanceof PublishEvent.TransactionCommitted committed
                     && logTimeMillis - item.stamp().logTimeMillis() > MAX_EVENT_AGE_MILLIS) {
+                bindingCount += committed.bindings().size();
                 committed
                         .bindings()
                         .forEach(binding -> laggingIds.add(binding.manifest().tabletId()));
