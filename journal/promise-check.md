@@ -16,16 +16,88 @@ checker are Python programs outside the repository, which use only `bin/cinder`,
 | Definite failures | Truncated bodies, aborted transactions and attempts with a definite failure are never visible. |
 | No stall | During a tolerated fault, which lasts 7 s, each push and query on an unaffected node succeeds within 5 s. |
 | Bounded | No process exits by itself, and valid pushes fail only retryably. |
+| Catch-up | Within 120 s of each fault, every process is healthy and no replica lags. No job pauses or is cancelled by itself. |
+| Reused labels | An aborted attempt's rows are never visible. Its stale requests neither load, commit nor abort the successor, except as the manual states for a sender on the same host. Requests by label are redirected until the commit, and those with `txn_id` never. |
+| Overwrite | A read has exactly one whole generation of the partitions, never older than one already seen, also after old labels are submitted again. |
+| Recovery | One intact coordinator disk of three answers nothing. After `recover --accept-data-loss`, nodes exit, all replicas agree, each batch is whole or absent, commits that the disk knew remain, and a prepared transaction is aborted. A retry loads exactly the lost batches, Kafka rows end up once, and no transaction ID or log index repeats. |
 
 ## Method
 
 Three coordinators and four nodes each have a network namespace and a tmpfs. Clients send pushes (with concurrent and
-late retries, conflicts, and truncated or stalled bodies), two-phase pushes, file loads and Kafka transactions, a fifth
-of which abort. Readers use both protocols, every node and every replica number.
+late retries, conflicts, and truncated or stalled bodies), two-phase loads, labelled `INSERT`s, file loads, overwrites and
+Kafka transactions, a fifth of which abort. Readers use both protocols, every node and every replica number.
 
-There are 21 faults: SIGKILL of one, two or all processes; pauses; symmetric, one-way and partial partitions; and old,
-empty and full disks of a node or the leader. After each run, the checker must reject 13 tampered copies of the record,
-such as a doubled load or a stale read. It rejected all 13 in every run.
+There are 25 faults: SIGKILL of one, two or all processes; SIGTERM; pauses; symmetric, one-way and partial partitions;
+old, empty and full disks of a node or the leader; a cancelled decommission; and stopping and recreating the Kafka job.
+
+Reused labels have 71 scenarios, each with one stale request at one stage of the successor. It has the old ID, follows an
+old redirect, abandons its redirect, completes an old upload, comes from another host or the same one, or competes for the
+label. Each run does all 71 without faults, and then random ones under faults.
+
+After each run, the checker must reject 28 tampered copies of the record, such as a doubled load or a stale read, and
+13 after a recovery run. It rejected all of them in every run that reached its final reads.
+
+## Results on the release
+
+The released code is 06d71b1. It differs from 63b7358 by two fixes, to the lag count and to node liveness after a recovery,
+and a47fb0c differs from that by a comment. Each run had 270 s of faults, and seeds 2 and 3 together had all 25 kinds.
+A run had priority on 4 of 8 cores, at a load average of 8 to 36.
+
+| Seed | Commit | Faults | Push requests | Answered reads | Stale requests under faults | Committed pushes, two-phase pushes, reused labels, inserts, file loads, overwrites | Kafka rows | Violations | Recorder timeouts |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | a47fb0c | 21 | 2,722 | 3,894 | 203 | 1,379; 132; 216; 181; 90; 103 | 11,356 | 0 | 3 |
+| 2 | 63b7358 | 17 | 2,609 | 3,646 | 247 | 1,263; 111; 248; 165; 72; 85 | 10,893 | 0 | 2 |
+| 3 | 63b7358 | 20 | 2,844 | 3,923 | 326 | 1,376; 116; 299; 172; 84; 93 | 11,565 | 0 | 0 |
+| 2 | 63b7358 | 20 | 2,848 | 4,114 | 345 | 1,350; 121; 330; 180; 87; 99 | 11,058 | 0 | 0 |
+| 1 | 06d71b1 | 20 | 2,801 | 4,101 | 329 | 1,418; 123; 298; 179; 84; 93 | 11,579 | 0 | 0 |
+
+The runs with recorder timeouts count as failed, through an [error of the check](#errors-of-the-check). Both seeds were
+repeated once, with the corrected recorder.
+
+| Fault | Slowest push or query on an unaffected node |
+|---|---|
+| One node is killed, paused, partitioned or full, or loses its disk | 0.30 s |
+| The leader is killed or paused, or loses its disk | 1.05 s |
+| The leader is partitioned in both directions, or accepts no connections | 0.90 s |
+| All packets to the leader are dropped | 1.50 s, which exceeds "about a second"; 1.00 to 1.08 s in the other runs |
+
+After all processes were killed, the cluster was healthy in 13.5 to 22.7 s.
+
+Three recoveries in a row, under pushes, file loads and Kafka loads, passed at a6510ad, 63b7358 and 06d71b1. At 06d71b1, two
+old disks lost 121 and 116 acknowledged loads, as the command warns, and a current disk lost none. After the retries, all
+714 batches and 1,170 Kafka rows were stored once. A recovery took 11.4 to 17.6 s.
+
+A fourth recovery at 06d71b1 left one node down, and failed the check. The client still chose among all four nodes, so 474
+of its 1,960 retries had no answer, and the 9 lost batches with no answered retry stayed missing. Every answer was right.
+The record does not name each retry's node, so this case is not verified.
+
+At 63b7358, the interface program passed all 398 checks, on nodes with 512 MB heaps.
+
+### Findings at a6510ad
+
+**Replicas lagged for minutes after a move.** Seed 1 ended at its sixth fault, because 3 or 4 replicas still lagged after
+120 s. By the code, an outgoing replica receives commits but no segments, so under load it has a gap until its removal.
+Since c53ebc1 it does not count as lagging, and the same step took 7.5 s.
+
+**The manual omitted a case:** a committed label is not redirected. The manual and the rule now say so.
+
+### Errors of the check
+
+- The client had another source address for each node, so nodes rightly refused reused labels. It now binds one address.
+- The recorder did not take "it has committed" as the final answer to a rollback, and that client thread ended with a
+  timeout. All five cases followed the documented commit by a sender on the same host. The other clients continued.
+- The rule that no job stops reported the `STOP` that a fault itself had sent, in seed 1. It now excludes that interval.
+
+### Not covered
+
+Missing fsyncs and power loss, which a tmpfs cannot show; corrupt or slow disks; five coordinators and member changes;
+rebuilding a dead node; broker failures; S3, valid Parquet and TLS; real proxies and Flink connectors; two-phase timeouts;
+`CANCEL LOAD` and schema changes under faults; and DDL or moves that a recovery loses. About five pushes committed a second,
+so these runs say nothing about overload or scale.
+
+## Earlier runs
+
+These had the first nine promises, 21 faults and 13 tampered copies, all of which the checker rejected in every run.
 
 | Run | Commit | Faults | Push requests | Answered reads | Committed pushes, two-phase pushes, file loads | Kafka rows | Safety | Stalled requests |
 |---|---|---|---|---|---|---|---|---|
@@ -39,7 +111,7 @@ such as a doubled load or a stale read. It rejected all 13 in every run.
 A second program makes 395 checks of the HTTP API, input rules, limits and SQL with `curl` and `mariadb`. It compares
 about 45 dashboard queries with SQLite, and found no wrong answer.
 
-## Findings
+### Findings
 
 **A leader that no node could reach stalled everything** for the whole fault (run 2), because it kept its Raft quorum.
 The first fix transferred the leadership after 2 s without heartbeats, but only in a term that had received one. Run 4
@@ -65,13 +137,13 @@ These were errors, although a dashboard author may expect them: a DATETIME liter
 `STR_TO_DATE`, `SUBSTRING_INDEX`, `GROUP_CONCAT`, `APPROX_COUNT_DISTINCT`, `PERCENTILE_APPROX` and `NTILE`. Comparisons
 with such a literal, `WEEK` and `SUBSTRING_INDEX` have since been added.
 
-## Not checked
+### Not checked
 
 The load average was 16 to 52 on 8 cores, so the bound of about a second could not be judged; the slowest push after a
 killed or paused leader took 0.67 to 1.77 s. A tmpfs cannot show a missing fsync. The runs had no group of five
 coordinators, replica replacement, broker failure, S3, valid Parquet or TLS, and committed about five pushes a second.
 
-## Repetition on the release
+### Repetition on the release
 
 The same recorder and checker ran once per seed, with 240 s of faults each. Together, the runs had all 21 faults. The
 checker rejected all 13 tampered copies of each record. The gaps under [Not checked](#not-checked) remain, except that the
@@ -95,7 +167,7 @@ Also at 6a61669:
 - `cinder verify --duration 90s`, with seed 255597396, found no violation in 7 faults, 2,769 commits and 1,591 reads. It
   had no Kafka load.
 
-## Repetition with relays
+### Repetition with relays
 
 The nine promises were unchanged, and so were the clients, faults and checks. Seeds 1 to 3 had 240 s of faults, and together
 all 21 kinds. Seed 4 had 200 s of only three faults of the leader. Runs shared a 32-core machine with each other and with the
@@ -136,7 +208,7 @@ Only at 59e40d4:
 The gaps under [Not checked](#not-checked) remain. The two-phase client names its transactions by ID and never reuses a label,
 so these runs do not check the redirects for reused labels.
 
-## Two faults of the leader again
+### Two faults of the leader again
 
 At 1393d1a, [relays](leader-failures.md) use Raft's connection, and [hedges](slow-node-recovery.md) go to the slowest scans.
 The author of both changes ran seed 4 with only these faults, three times each, so this run is not independent. It had no violation.
