@@ -19,6 +19,8 @@ import io.cinder.protocol.transport.Address;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     private final CoordinatorFixture cluster = new CoordinatorFixture(3);
@@ -145,13 +147,17 @@ class MembershipTest {
         assertThat(readNodeStatus().laggingReplicaCount()).isEqualTo(4);
     }
 
-    @Test
-    void countsMissedCommitsAsLagUntilResumedNodeWritesCheckpoint() {
+    /// The feed retains fewer than 200 commits.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void countsMissedCommitsAsLagUntilResumedNodeWritesCheckpoint(int missedCount) {
         cluster.commitLoad(table, "applied", 0);
         cluster.advanceSeconds(1);
         node.maxDurableIndex = cluster.group.getLastIndex();
         node.silent = true;
-        cluster.commitLoad(table, "missed", 0);
+        for (int index = 0; index < missedCount; index++) {
+            cluster.commitLoad(table, null, 0);
+        }
         cluster.advanceSeconds(2);
 
         node.silent = false;

@@ -67,10 +67,12 @@ public final class LagCalculator {
     /// A heartbeat has the gaps of the last checkpoint, so events that a silent node missed count until it writes one.
     private Optional<List<PublishFeed.Item>> findUnappliedItems(NodeId nodeId, NodeReport report) {
         Heartbeat heartbeat = report.getHeartbeat();
-        return feed.findItemsAfter(nodeId, heartbeat.durableIndex())
-                .filter(items ->
-                        !items.isEmpty() && items.getFirst().stamp().logTimeMillis() < report.getResumeLogTimeMillis())
-                .or(() -> feed.findItemsAfter(nodeId, heartbeat.appliedIndex()));
+        long resumeLogTimeMillis = report.getResumeLogTimeMillis();
+        Optional<List<PublishFeed.Item>> undurableItems = feed.findItemsAfter(nodeId, heartbeat.durableIndex());
+        boolean isCatchingUp = undurableItems
+                .map(items -> !items.isEmpty() && items.getFirst().stamp().logTimeMillis() < resumeLogTimeMillis)
+                .orElse(resumeLogTimeMillis > 0);
+        return isCatchingUp ? undurableItems : feed.findItemsAfter(nodeId, heartbeat.appliedIndex());
     }
 
     private int countLaggingReplicas(
