@@ -49,7 +49,8 @@ runs of 96 x 10 MB on 8 cores.
 
 After 20 s, a node has received only about 300 such pushes. A compilation log showed 3,300 optimized methods per node before
 the measurement and 220 during it, of which 40 were recompilations. So that cost is the end of the warm-up, and no method
-causes it. The default warm-up stayed at 20 s, so that figures remain comparable.
+causes it. The default warm-up stayed at 20 s, so that figures remain comparable. In `cinder compare`, 60 s then gave
+no consistent gain: 76, 87 and 103 MB per CPU-second, against 93, 100 and 103.
 
 Direct I/O would halve the 0.8 CPU-seconds per GB of merged files, about 2% of the total. It was not built, because queries
 would then read every new merge from the disk.
@@ -67,6 +68,17 @@ three runs started one `ParserBenchmark sales:csv:4000` per vCPU; they share no 
 
 The 32 vCPUs deliver the work of about 16 cores, as hardware threads would. The disk is the next limit: Cinder wrote 1.5 to
 1.6 GB/s, and four direct writers reached 1.9 to 2.1. No event loop was over half busy, and 26 to 31% of the vCPU time was idle.
+
+## Against the baseline
+
+Three alternating runs loaded 960 MB from eight clients, on all 32 vCPUs. `baseline` already compacts.
+
+| Batch | MB per CPU-second at `baseline` | At c73035b | MB/s at `baseline` | At c73035b | Push p99 ms at `baseline` | At c73035b |
+|---|---|---|---|---|---|---|
+| 1 MB | 35, 46, 42 | 77, 84, 83 | 284, 321, 311 | 273, 298, 291 | 52, 44, 66 | 38, 39, 39 |
+| 10 MB | 63, 68, 67 | 95, 95, 93 | 864, 855, 859 | 959, 833, 866 | 115, 95, 99 | 111, 208, 108 |
+
+Eight clients do not saturate that machine. They gain no throughput, because their commits now wait to share an fsync.
 
 ## Collapse after a cold start
 

@@ -111,3 +111,5 @@ At 63b7358, they found no wrong answer, and the three seeds above passed. Seeds 
 paused after a coordinator recovery. The recovery had voided its incarnation, so the state machine ignored the command that marks
 it dead, which the leader logged about a hundred times. Such a node would never have been replaced. 1520e0f accepts that command
 for a node's newest incarnation of any epoch.
+
+At 06d71b1, all 100,000 passed: 1,884,557 faults, 14,989,064 labels and 6,295,985 checked reads.
