@@ -94,3 +94,7 @@ fsyncs may also have slowed the load. Against the control, which ran on a quiete
 The nodes had eight full collections of 191 to 245 ms, four of them during the load beside pushes. They left 390 to 590 MB
 live, so the fixed threshold has little room on a 1 GiB heap. A threshold of 55% with a reserve of 20% still had seven, and
 about 200 marking cycles per node. That run shared the machine too, and reached its time limit before its report.
+
+A run at 06d71b1 had the machine alone. It loaded 369 MB/s alone and 249 beside pushes (185). Push p99 was 169 ms (136) and query
+p99 214 ms (88), against 38 and 75 in the control. Both latency targets are missed. The load alone was 1.9 times as fast as
+saturating pushes, against 2.1 times before these changes.

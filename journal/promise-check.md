@@ -39,8 +39,8 @@ After each run, the checker must reject 28 tampered copies of the record, such a
 
 ## Results on the release
 
-The released code is 06d71b1. It differs from 63b7358 by two fixes, to the lag count and to node liveness after a recovery,
-and a47fb0c differs from that by a comment. Each run had 270 s of faults, and seeds 2 and 3 together had all 25 kinds.
+The released code is aa4d8dd, which extends the last fix of 06d71b1. That commit differs from 63b7358 by two fixes, to the lag count and to node liveness after a recovery,
+and a47fb0c differs from that by a comment. Each run but the last had 270 s of faults, and seeds 2 and 3 together had all 25 kinds.
 A run had priority on 4 of 8 cores, at a load average of 8 to 36.
 
 | Seed | Commit | Faults | Push requests | Answered reads | Stale requests under faults | Committed pushes, two-phase pushes, reused labels, inserts, file loads, overwrites | Kafka rows | Violations | Recorder timeouts |
@@ -50,6 +50,7 @@ A run had priority on 4 of 8 cores, at a load average of 8 to 36.
 | 3 | 63b7358 | 20 | 2,844 | 3,923 | 326 | 1,376; 116; 299; 172; 84; 93 | 11,565 | 0 | 0 |
 | 2 | 63b7358 | 20 | 2,848 | 4,114 | 345 | 1,350; 121; 330; 180; 87; 99 | 11,058 | 0 | 0 |
 | 1 | 06d71b1 | 20 | 2,801 | 4,101 | 329 | 1,418; 123; 298; 179; 84; 93 | 11,579 | 0 | 0 |
+| 4 | aa4d8dd | 17 | 2,249 | 3,375 | 278 | 1,137; 93; 270; 147; 74; not counted | 7,799 | 0 | 0 |
 
 The runs with recorder timeouts count as failed, through an [error of the check](#errors-of-the-check). Both seeds were
 repeated once, with the corrected recorder.
@@ -69,7 +70,7 @@ old disks lost 121 and 116 acknowledged loads, as the command warns, and a curre
 
 A fourth recovery at 06d71b1 left one node down, and failed the check. The client still chose among all four nodes, so 474
 of its 1,960 retries had no answer, and the 9 lost batches with no answered retry stayed missing. Every answer was right.
-The record does not name each retry's node, so this case is not verified.
+With a client that uses only running nodes, that case passed at aa4d8dd.
 
 At 63b7358, the interface program passed all 398 checks, on nodes with 512 MB heaps.
 
