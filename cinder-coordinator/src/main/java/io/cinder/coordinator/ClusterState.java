@@ -34,6 +34,7 @@ import io.cinder.coordinator.transaction.TransactionReaper;
 import io.cinder.coordinator.transaction.TransactionStatusReader;
 import io.cinder.coordinator.transaction.TwoPhaseCommands;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
+import io.cinder.coordinator.upgrade.FeatureLevelCommands;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.coordinator.user.UserRegistry;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -98,6 +99,7 @@ record ClusterState(
                 .registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
+        new FeatureLevelCommands(store, nodes, catalog).registerHandlers(handlers);
         new SchemaChanges(catalog, nodes, feed).registerHandlers(handlers);
         var routineLoads = new RoutineLoadJobs(store, catalog);
         routineLoads.registerHandlers(handlers, transactions, committer, authorizer);

@@ -15,7 +15,10 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.FinalizeUpgrade;
 import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.routine.ListRoutineTasks;
@@ -108,6 +111,10 @@ public final class Coordinator {
                 request -> replicatedLog
                         .confirmLeadership()
                         .thenApply(_ -> getLeaderTerm().countTabletsAtRisk(request.nodeNames())));
+        rpc.registerHandler(FinalizeUpgrade.class, request -> getLeaderTerm().finalizeUpgrade(request.featureLevel()));
+        rpc.registerHandler(
+                GetSupportedFeatureLevel.class,
+                _ -> CompletableFuture.completedFuture(new GetSupportedFeatureLevel.Response(FeatureLevel.SUPPORTED)));
         updateMetrics();
     }
 

@@ -20,6 +20,7 @@ import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
 import io.cinder.coordinator.transaction.ReservationService;
+import io.cinder.coordinator.upgrade.UpgradeFinalizer;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
@@ -27,6 +28,7 @@ import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
 import java.util.List;
@@ -145,6 +147,11 @@ final class LeaderTerm {
 
     CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
         return new StopCheck(state.nodes(), state.tablets(), heartbeats).countTabletsAtRisk(nodeNames, describeNodes());
+    }
+
+    CompletableFuture<Empty> finalizeUpgrade(int featureLevel) {
+        return new UpgradeFinalizer(rpc, state.processor().getStore(), state.nodes(), heartbeats, batcher)
+                .finalizeUpgrade(featureLevel);
     }
 
     PollRoutineTasks.Response pollRoutineTasks(PollRoutineTasks request) {

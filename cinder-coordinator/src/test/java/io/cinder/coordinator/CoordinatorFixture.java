@@ -18,6 +18,7 @@ import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -66,7 +67,11 @@ final class CoordinatorFixture {
     }
 
     CoordinatorFixture(int nodeCount, CoordinatorConfig config) {
-        group = new ScriptedGroup(simulation, config);
+        this(nodeCount, config, FeatureLevel.SUPPORTED);
+    }
+
+    CoordinatorFixture(int nodeCount, CoordinatorConfig config, int featureLevel) {
+        group = new ScriptedGroup(simulation, config, featureLevel);
         clientProcess = simulation.addProcess("client");
         client = new RetryingCoordinatorClient(
                 clientProcess.getEnvironment(), clientProcess.getRpc(), group.getAddresses());

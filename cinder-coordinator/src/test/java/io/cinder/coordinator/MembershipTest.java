@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -52,7 +53,15 @@ class MembershipTest {
     void refusesDiskOfAnotherCluster() {
         var foreign = new ClusterIdentity(new UUID(1, 1), 0);
         cluster.assertRefused(
-                new RegisterNode(cluster.createRequestId(), foreign, "node-9", new Address("node-9", 1), 2, "rack", 0),
+                new RegisterNode(
+                        cluster.createRequestId(),
+                        foreign,
+                        "node-9",
+                        new Address("node-9", 1),
+                        2,
+                        "rack",
+                        0,
+                        FeatureLevel.SUPPORTED),
                 ErrorCode.IDENTITY_MISMATCH);
     }
 
@@ -196,7 +205,8 @@ class MembershipTest {
                 node.registration.address(),
                 2,
                 "rack",
-                node.incarnation.number());
+                node.incarnation.number(),
+                FeatureLevel.SUPPORTED);
         node.restart();
 
         cluster.assertRefused(delayed, ErrorCode.STALE_INCARNATION);

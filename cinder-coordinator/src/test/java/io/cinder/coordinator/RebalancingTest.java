@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.RegisterNode;
@@ -76,7 +77,8 @@ class RebalancingTest {
                         new Address("node-4", 1),
                         2,
                         "node-1",
-                        moved.incarnation.number()))
+                        moved.incarnation.number(),
+                        FeatureLevel.SUPPORTED))
                 .incarnation();
         cluster.advanceSeconds(60);
         assertThat(getReplicaCounts()).containsExactly(20, 40, 40, 20);

@@ -2,10 +2,12 @@ package io.cinder.coordinator;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.FirstEntries;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
@@ -56,7 +58,7 @@ final class ScriptedGroup {
 
     int requestedTransferCount;
 
-    ScriptedGroup(Simulation simulation, CoordinatorConfig config) {
+    ScriptedGroup(Simulation simulation, CoordinatorConfig config, int featureLevel) {
         for (int index = 0; index < 3; index++) {
             SimulatedProcess process = simulation.addProcess("coordinator-" + (index + 1));
             var store = new InMemoryStore(process.getEnvironment().disk());
@@ -69,6 +71,10 @@ final class ScriptedGroup {
                     new PrometheusRegistry());
             members.add(new Member(process, store, coordinator.getStateMachine()));
             coordinator.start(new MemberLog(index));
+        }
+        if (featureLevel != FeatureLevel.SUPPORTED) {
+            lastIndex = 1;
+            members.forEach(member -> member.stateMachine().applyEntry(1, FirstEntries.encodeFirstEntry(featureLevel)));
         }
         getLeader().stateMachine().onLeadershipChange(true);
     }

@@ -3,6 +3,7 @@ package io.cinder.coordinator;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -26,6 +27,7 @@ final class ScriptedNode {
     RegisterNode registration;
     ClusterIdentity cluster;
     boolean silent;
+    int supportedFeatureLevel = FeatureLevel.SUPPORTED;
     long maxReportedIndex = Long.MAX_VALUE;
     long maxDurableIndex = Long.MAX_VALUE;
 
@@ -53,7 +55,8 @@ final class ScriptedNode {
                 process.getAddress(),
                 2,
                 name,
-                fixture.call(new GetIncarnationNumber(name)).incarnationNumber());
+                fixture.call(new GetIncarnationNumber(name)).incarnationNumber(),
+                supportedFeatureLevel);
         RegisterNode.Response response = fixture.call(registration);
         incarnation = response.incarnation();
         cluster = response.cluster();
@@ -84,7 +87,8 @@ final class ScriptedNode {
                 1,
                 1L << 39,
                 1L << 40,
-                new Heartbeat.GapReport(baseSequenceNumber, changed, List.of()));
+                new Heartbeat.GapReport(baseSequenceNumber, changed, List.of()),
+                supportedFeatureLevel);
     }
 
     private void sendHeartbeats() {

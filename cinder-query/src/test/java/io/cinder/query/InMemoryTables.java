@@ -8,6 +8,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeMembership;
@@ -205,7 +206,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
         cachedCatalog = new Catalog(
                 catalogVersion,
                 List.of(DATABASE),
-                tables.values().stream().map(TableSnapshot::descriptor).toList());
+                tables.values().stream().map(TableSnapshot::descriptor).toList(),
+                FeatureLevel.SUPPORTED);
         Map<TableId, TableSnapshot> snapshots = new HashMap<>();
         tableIds.forEach(tableId -> findCachedTable(tableId).ifPresent(table -> snapshots.put(tableId, table)));
         return CompletableFuture.completedFuture(new ClusterSnapshot(lastTransactionId, cachedCatalog, snapshots));

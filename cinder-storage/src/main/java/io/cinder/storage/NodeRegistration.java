@@ -7,6 +7,7 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.metadata.CachingMetadataClient;
@@ -67,7 +68,8 @@ public final class NodeRegistration {
                                 rpc.getLocalAddress(),
                                 httpPort,
                                 rack,
-                                replacedNumber)))
+                                replacedNumber,
+                                FeatureLevel.SUPPORTED)))
                 .thenApply(response -> {
                     int epoch = response.cluster().epoch();
                     metadata.requireEpoch(epoch);

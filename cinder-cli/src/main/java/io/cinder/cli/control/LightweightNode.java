@@ -12,6 +12,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -79,7 +80,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
                                 rpc.getLocalAddress(),
                                 0,
                                 name,
-                                newest.incarnationNumber()),
+                                newest.incarnationNumber(),
+                                FeatureLevel.SUPPORTED),
                         TIMEOUT))
                 .thenApply(response -> new NodeContext(
                         environment,
@@ -188,7 +190,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
                                 0,
                                 CAPACITY_BYTES,
                                 CAPACITY_BYTES,
-                                NO_GAPS),
+                                NO_GAPS,
+                                FeatureLevel.SUPPORTED),
                         HEARTBEAT_INTERVAL);
         getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));
     }

@@ -51,7 +51,8 @@ public final class CatalogState {
             cachedCatalog = new Catalog(
                     version.getValue(),
                     List.copyOf(databases.values()),
-                    streamTables().map(TableState::getDescriptor).toList());
+                    streamTables().map(TableState::getDescriptor).toList(),
+                    store.getFeatureLevel());
         }
         return cachedCatalog;
     }
@@ -128,7 +129,8 @@ public final class CatalogState {
         storedTables.deleteValue(table.getId().value());
     }
 
-    private void advanceVersion() {
+    /// Makes every node read the catalog again.
+    public void advanceVersion() {
         version.advanceTo(store.getLogIndex());
         cachedCatalog = null;
     }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The content of one log entry: commands that were submitted concurrently, and that are applied in order.
 ///
-/// @param featureLevel the cluster feature level under which the commands are applied
+/// @param featureLevel the level that a coordinator must support to apply the commands. The first entry gives a
+///     new cluster its level.
 /// @param proposedClusterId becomes the cluster ID if this is the first entry; null once the leader knows the ID
 /// @param logTimeMillis see [EntryStamp], also for `leaderStartIndex`
 record CommandBatch(

@@ -44,7 +44,7 @@ public final class CommandBatcher {
     /// @param deferredCount the pushes whose begin is not logged yet; they started recently, and are about to commit
     public record RunningTransactions(int openCount, int deferredCount) {}
 
-    private record Submission(byte[] encodedCommand, CompletableFuture<Object> response) {}
+    private record Submission(byte[] encodedCommand, int minFeatureLevel, CompletableFuture<Object> response) {}
 
     private final Environment environment;
     private final ReplicatedLog log;
@@ -88,7 +88,8 @@ public final class CommandBatcher {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.OVERLOADED, "The coordinator's command queue is full: queuedBytes=" + queuedBytes));
         }
-        var submission = new Submission(processor.encodeCommand(command), new CompletableFuture<>());
+        var submission = new Submission(
+                processor.encodeCommand(command), command.getMinFeatureLevel(), new CompletableFuture<>());
         queue.add(submission);
         queuedBytes += submission.encodedCommand().length;
         scheduleFlush();
@@ -155,7 +156,7 @@ public final class CommandBatcher {
         StateStore store = processor.getStore();
         RandomGenerator random = environment.random();
         var batch = new CommandBatch(
-                store.getFeatureLevel(),
+                submissions.stream().mapToInt(Submission::minFeatureLevel).reduce(store.getFeatureLevel(), Math::max),
                 store.findClusterIdentity().isPresent() ? null : new UUID(random.nextLong(), random.nextLong()),
                 environment.wallClock().millis(),
                 getLogTimeMillis(),

@@ -8,6 +8,7 @@ import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 /// It collects the writes of one log entry, and stores them in one batch with the entry's index, so the store always
 /// holds the state after a whole entry.
 public final class StateStore {
-
-    /// The highest cluster feature level that this release can apply. A new cluster starts at it.
-    static final int SUPPORTED_FEATURE_LEVEL = 1;
 
     private static final long HEADER_KEY = 0;
 
@@ -94,8 +92,17 @@ public final class StateStore {
                 current.stamp());
     }
 
-    int getFeatureLevel() {
-        return header == null ? SUPPORTED_FEATURE_LEVEL : header.featureLevel();
+    /// Returns the [FeatureLevel] under which commands are applied. Logs are replayed, and members of different
+    /// releases
+    /// must reach the same state, so a handler changes its effect only from the level that introduced the change.
+    public int getFeatureLevel() {
+        return header == null ? FeatureLevel.SUPPORTED : header.featureLevel();
+    }
+
+    /// Sets the level for the commands after the one that is being applied.
+    public void setFeatureLevel(int featureLevel) {
+        Header current = requireNonNull(header);
+        header = new Header(current.cluster(), featureLevel, current.stamp());
     }
 
     long getWriteCount() {
@@ -113,7 +120,7 @@ public final class StateStore {
         header = header == null
                 ? new Header(
                         new ClusterIdentity(requireNonNull(batch.proposedClusterId()), 0), batch.featureLevel(), stamp)
-                : new Header(header.cluster(), Math.max(header.featureLevel(), batch.featureLevel()), stamp);
+                : new Header(header.cluster(), header.featureLevel(), stamp);
         applying = true;
     }
 
@@ -140,11 +147,11 @@ public final class StateStore {
     }
 
     private static void checkFeatureLevel(int featureLevel) {
-        if (featureLevel > SUPPORTED_FEATURE_LEVEL) {
+        if (featureLevel > FeatureLevel.SUPPORTED) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
                     "The cluster has featureLevel=%d, but this release supports at most %d; upgrade this coordinator"
-                            .formatted(featureLevel, SUPPORTED_FEATURE_LEVEL));
+                            .formatted(featureLevel, FeatureLevel.SUPPORTED));
         }
     }
 }

@@ -14,6 +14,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -144,6 +145,13 @@ public final class NodeRegistry {
                     ErrorCode.IDENTITY_MISMATCH,
                     "The disk of node '%s' belongs to %s, but the coordinators have %s"
                             .formatted(command.name(), known, cluster));
+        }
+        int supportedLevel = FeatureLevel.decodeLevel(command.supportedFeatureLevel());
+        if (supportedLevel < store.getFeatureLevel()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
+                    "The cluster has featureLevel=%d, but node '%s' supports at most %d; upgrade this node"
+                            .formatted(store.getFeatureLevel(), command.name(), supportedLevel));
         }
         Optional<NodeRecord> previous = findRegistration(command.name());
         return new RegisterNode.Response(

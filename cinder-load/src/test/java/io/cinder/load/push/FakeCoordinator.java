@@ -11,6 +11,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.load.TestRows;
 import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
@@ -45,7 +46,8 @@ final class FakeCoordinator {
     private static final Catalog CATALOG = new Catalog(
             1,
             List.of(new DatabaseDescriptor(DATABASE_ID, "test")),
-            List.of(new TableDescriptor(TABLE_ID, DATABASE_ID, TestRows.TABLE)));
+            List.of(new TableDescriptor(TABLE_ID, DATABASE_ID, TestRows.TABLE)),
+            FeatureLevel.SUPPORTED);
 
     final Map<NodeId, NodeDescriptor> nodes = new TreeMap<>();
     final Map<TransactionId, BeginTransaction> openTransactions = new TreeMap<>();

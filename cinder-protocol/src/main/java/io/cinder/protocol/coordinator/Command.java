@@ -1,6 +1,13 @@
 package io.cinder.protocol.coordinator;
 
+import io.cinder.protocol.membership.FeatureLevel;
 /// A request that is appended to the replicated log and applied by every coordinator.
 ///
 /// Its encoding is a stored format. A retry can append it again at any later index, so applying it is idempotent.
-public interface Command<R> extends LeaderRequest<R> {}
+
+public interface Command<R> extends LeaderRequest<R> {
+    /// Returns the level that a coordinator must support to decode this command, if that can exceed the cluster's.
+    default int getMinFeatureLevel() {
+        return FeatureLevel.LEVEL_1;
+    }
+}

@@ -19,7 +19,8 @@ public record Heartbeat(
         int maxSegmentCount,
         long usableBytes,
         long capacityBytes,
-        GapReport gaps)
+        GapReport gaps,
+        int supportedFeatureLevel)
         implements LeaderRequest<Heartbeat.Response> {
     /// Changes to the set of replicas with gaps.
     ///

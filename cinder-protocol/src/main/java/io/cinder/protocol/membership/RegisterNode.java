@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// @param knownCluster the identity on the node's disk, or null for an empty disk
 /// @param replacedIncarnationNumber from [GetIncarnationNumber]. If that is no longer the newest, the command fails
 ///     with `STALE_INCARNATION`, so that a delayed request of an ended process cannot fence the running one.
+/// @param supportedFeatureLevel a node below the cluster's [FeatureLevel] is refused
 @TypeId(130)
 public record RegisterNode(
         UUID startNonce,
@@ -20,7 +21,8 @@ public record RegisterNode(
         Address address,
         int httpPort,
         String rack,
-        long replacedIncarnationNumber)
+        long replacedIncarnationNumber,
+        int supportedFeatureLevel)
         implements Command<RegisterNode.Response> {
     public record Response(ClusterIdentity cluster, NodeIncarnation incarnation) {}
 }

@@ -4,14 +4,21 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.util.List;
 import java.util.Optional;
 
 /// All databases and tables. It has no partitions, so loads do not change it.
 ///
 /// @param version the log index of the last change
-public record Catalog(long version, List<DatabaseDescriptor> databases, List<TableDescriptor> tables) {
-    public static final Catalog EMPTY = new Catalog(0, List.of(), List.of());
+/// @param featureLevel the cluster's [FeatureLevel]
+public record Catalog(
+        long version, List<DatabaseDescriptor> databases, List<TableDescriptor> tables, int featureLevel) {
+    public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), FeatureLevel.LEVEL_1);
+
+    public Catalog {
+        featureLevel = FeatureLevel.decodeLevel(featureLevel);
+    }
 
     public Optional<DatabaseDescriptor> findDatabase(String name) {
         for (DatabaseDescriptor database : databases) {

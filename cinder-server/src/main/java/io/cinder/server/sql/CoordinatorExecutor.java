@@ -5,6 +5,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.FinalizeUpgrade;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.rpc.Empty;
@@ -12,14 +14,14 @@ import io.cinder.protocol.transport.Address;
 import io.cinder.sql.statement.CoordinatorStatement;
 import java.util.List;
 
-/// Lists, adds and drops coordinators. All of it needs ADMIN on `*.*`.
+/// Lists, adds and drops coordinators, and finalizes upgrades. All of it needs ADMIN on `*.*`.
 public final class CoordinatorExecutor implements StatementExecutor<CoordinatorStatement> {
     @Override
     public StatementResult executeStatement(CoordinatorStatement statement, StatementContext context) {
         context.getAccount().checkClusterAdministrator();
         return switch (statement) {
             case CoordinatorStatement.Add(String name, String address) ->
-                changeMembers(new AddCoordinator(name, parseAddress(address)), context);
+                requestChange(new AddCoordinator(name, parseAddress(address)), context);
             case CoordinatorStatement.Drop(String name) -> {
                 // The leader accepts an unknown name, because it cannot tell it from a repeated request.
                 List<String> names = listCoordinators(context).stream()
@@ -30,8 +32,10 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
                             ErrorCode.INVALID_ARGUMENT,
                             "Unknown coordinator '%s'; the members are %s".formatted(name, names));
                 }
-                yield changeMembers(new DropCoordinator(name), context);
+                yield requestChange(new DropCoordinator(name), context);
             }
+            case CoordinatorStatement.FinalizeUpgrade() ->
+                requestChange(new FinalizeUpgrade(FeatureLevel.SUPPORTED), context);
             case CoordinatorStatement.Show() ->
                 new ResultTable<CoordinatorStatus>()
                         .addText("Name", CoordinatorStatus::name)
@@ -43,7 +47,7 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
         };
     }
 
-    private static StatementResult changeMembers(LeaderRequest<Empty> change, StatementContext context) {
+    private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {
         context.checkWritable();
         context.callCoordinator(change);
         return StatementResult.DONE;

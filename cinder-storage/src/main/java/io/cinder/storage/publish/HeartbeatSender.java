@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.checkpoint.DurableState;
@@ -56,7 +57,8 @@ public final class HeartbeatSender {
                 maxSegmentCount,
                 diskMonitor.getUsableBytes(),
                 diskMonitor.getCapacityBytes(),
-                createGapReport(durable.gaps()));
+                createGapReport(durable.gaps()),
+                FeatureLevel.SUPPORTED);
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),

@@ -1,0 +1,91 @@
+package io.cinder.coordinator.upgrade;
+
+import io.cinder.coordinator.machine.CommandBatcher;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.GetSupportedFeatureLevel;
+import io.cinder.protocol.membership.ListCoordinators;
+import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/// Checks that every process supports a feature level, and then logs the command that raises it. Confined to the
+/// leader's event loop.
+///
+/// Supported levels come from heartbeats and requests, not from the log: a coordinator of an earlier release would
+/// drop them from the entries that it applies, and the members' states would differ.
+public final class UpgradeFinalizer {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Rpc rpc;
+    private final StateStore store;
+    private final NodeRegistry nodes;
+    private final HeartbeatTracker heartbeats;
+    private final CommandBatcher batcher;
+
+    public UpgradeFinalizer(
+            Rpc rpc, StateStore store, NodeRegistry nodes, HeartbeatTracker heartbeats, CommandBatcher batcher) {
+        this.rpc = rpc;
+        this.store = store;
+        this.nodes = nodes;
+        this.heartbeats = heartbeats;
+        this.batcher = batcher;
+    }
+
+    public CompletableFuture<Empty> finalizeUpgrade(int featureLevel) {
+        if (featureLevel <= store.getFeatureLevel()) {
+            return CompletableFuture.completedFuture(Empty.INSTANCE);
+        }
+        long nodesVersion = nodes.getVersion();
+        Map<String, Integer> levelsByProcess = new TreeMap<>();
+        nodes.getNodes()
+                .forEach(node -> levelsByProcess.put("node " + node.descriptor().name(), getLevel(node)));
+        return rpc.call(rpc.getLocalAddress(), new ListCoordinators(), REQUEST_TIMEOUT)
+                .thenCompose(response -> Futures.allOf(response.coordinators().stream()
+                        .map(member -> fetchLevel(member)
+                                .thenAccept(level -> levelsByProcess.put("coordinator " + member.name(), level)))
+                        .toList()))
+                .thenCompose(_ -> {
+                    checkSupport(levelsByProcess, featureLevel);
+                    return batcher.submitCommand(
+                            new FeatureLevelCommands.RaiseFeatureLevel(featureLevel, nodesVersion));
+                });
+    }
+
+    private int getLevel(NodeRecord node) {
+        return heartbeats
+                .findReport(node.getId())
+                .map(report -> FeatureLevel.decodeLevel(report.getHeartbeat().supportedFeatureLevel()))
+                .orElse(FeatureLevel.LEVEL_1);
+    }
+
+    private CompletableFuture<Integer> fetchLevel(CoordinatorStatus member) {
+        return rpc.call(member.address(), new GetSupportedFeatureLevel(), REQUEST_TIMEOUT)
+                .thenApply(GetSupportedFeatureLevel.Response::featureLevel)
+                .exceptionally(_ -> FeatureLevel.LEVEL_1);
+    }
+
+    private static void checkSupport(Map<String, Integer> levelsByProcess, int featureLevel) {
+        List<String> blockingProcesses = levelsByProcess.entrySet().stream()
+                .filter(entry -> entry.getValue() < featureLevel)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!blockingProcesses.isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "These processes have not reported support for featureLevel=%d: %s. Upgrade, start or drop them"
+                            .formatted(featureLevel, String.join(", ", blockingProcesses)));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.cinder.protocol.membership;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+
+/// The cluster-wide number that says which meanings of log entries, messages and files every process understands.
+///
+/// A reader skips record components that it does not know, so a process may write or rely on something new only once
+/// the cluster has reached the level that introduced it. The level never decreases, so an outdated copy is safe.
+public final class FeatureLevel {
+    /// Release 0.1.0, whose processes report no level.
+    public static final int LEVEL_1 = 1;
+
+    /// Release 0.2.0. `docs/compatibility.md` lists what it adds.
+    public static final int LEVEL_2 = 2;
+
+    /// The highest level of this release. A new cluster starts at it.
+    public static final int SUPPORTED = LEVEL_2;
+
+    private FeatureLevel() {}
+
+    /// Returns the level that a record component states, which is 0 if its writer does not have that component.
+    public static int decodeLevel(int component) {
+        return Math.max(LEVEL_1, component);
+    }
+
+    /// Throws `UNSUPPORTED` unless the cluster has reached the level of `feature`.
+    public static void checkEnabled(int clusterLevel, int requiredLevel, String feature) {
+        if (clusterLevel < requiredLevel) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "%s needs featureLevel=%d, but the cluster has %d; upgrade every process, then run ALTER SYSTEM FINALIZE UPGRADE"
+                            .formatted(feature, requiredLevel, clusterLevel));
+        }
+    }
+}
