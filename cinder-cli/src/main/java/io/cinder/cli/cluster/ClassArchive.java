@@ -5,6 +5,7 @@ import io.cinder.cli.workload.CheckedPush;
 import io.cinder.cli.workload.SalesDatabase;
 import io.cinder.cli.workload.SalesTable;
 import io.cinder.client.ClientConfig;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,10 @@ final class ClassArchive {
             cluster.start();
             runWorkload(cluster.getClientConfig());
             cluster.stop();
+        }
+        if (Files.exists(getPath(clusterDirectory))) {
+            // A JVM starts without a missing archive, but does not verify the contents of one that exists.
+            DurableFiles.syncPath(getPath(clusterDirectory));
         }
     }
 

@@ -1,12 +1,10 @@
 package io.cinder.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cinder.cli.support.JsonText;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +35,6 @@ record ClusterFile(String user, String password, List<Entry> processes) {
     }
 
     void writeTo(Path directory) throws IOException {
-        writePrivateFile(directory.resolve(NAME), JsonText.formatIndented(this) + "\n");
-    }
-
-    /// Atomically replaces `file` by one with mode 0600, which is the mode of a new temporary file.
-    static void writePrivateFile(Path file, String text) throws IOException {
-        Path temporaryFile = Files.createTempFile(requireNonNull(file.getParent()), null, null);
-        Files.writeString(temporaryFile, text);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.writePrivateFile(directory.resolve(NAME), JsonText.formatIndented(this) + "\n");
     }
 }

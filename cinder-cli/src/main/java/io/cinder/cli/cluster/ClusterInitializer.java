@@ -2,7 +2,7 @@ package io.cinder.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.io.MoreFiles;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -61,14 +61,14 @@ final class ClusterInitializer {
                         .map(process -> process.name() + "=" + HOST + ":" + (process.httpPort() + INTERNAL_PORT_OFFSET))
                         .collect(Collectors.joining(",")));
         addProcesses(ProcessRole.NODE, options.nodeCount);
+        processes.forEach(this::checkDataIsAbsent);
         processes.forEach(ClusterInitializer::checkPortsAreFree);
         for (ClusterFile.Entry process : processes) {
             ProcessFiles files = ProcessFiles.of(directory, process.name());
-            MoreFiles.createParentDirectories(files.configFile());
-            MoreFiles.createParentDirectories(files.logFile());
-            ClusterFile.writePrivateFile(
+            files.createDirectories();
+            DurableFiles.writePrivateFile(
                     files.configFile(), formatSettings(process, addRoleSettings(process, sharedSettings)));
-            ClusterFile.writePrivateFile(
+            DurableFiles.writePrivateFile(
                     files.jvmOptionsFile(), JvmOptions.formatArgumentFile(process, options, directory));
         }
         if (options.smallFootprint) {
@@ -95,8 +95,8 @@ final class ClusterInitializer {
         ProcessFiles files = ProcessFiles.of(directory, node.name());
         Map<String, String> settings = new HashMap<>(template.readSettings());
         settings.putAll(extraSettings);
-        ClusterFile.writePrivateFile(files.configFile(), formatSettings(node, settings));
-        ClusterFile.writePrivateFile(
+        DurableFiles.writePrivateFile(files.configFile(), formatSettings(node, settings));
+        DurableFiles.writePrivateFile(
                 files.jvmOptionsFile(),
                 Files.readString(template.jvmOptionsFile()).replace(lastNode.name(), node.name()));
         return node;
@@ -125,9 +125,11 @@ final class ClusterInitializer {
             settings.putAll(options.coordinatorSettings);
             return settings;
         }
-        Path importDirectory = options.importDirectory != null
-                ? options.importDirectory
-                : Files.createDirectories(directory.resolve("import"));
+        Path importDirectory = options.importDirectory;
+        if (importDirectory == null) {
+            importDirectory = directory.resolve("import");
+            DurableFiles.createPrivateDirectory(importDirectory);
+        }
         settings.put("import-directory", importDirectory.toAbsolutePath().toString());
         if (options.rackCount > 0) {
             settings.put(
@@ -139,6 +141,17 @@ final class ClusterInitializer {
         }
         settings.putAll(options.nodeSettings);
         return settings;
+    }
+
+    /// New files would replace the only copy of the cluster secret, which encrypts the stored credentials.
+    private void checkDataIsAbsent(ClusterFile.Entry process) {
+        checkArgument(
+                Files.notExists(Path.of(process.dataDirectory()))
+                        || Files.notExists(
+                                ProcessFiles.of(directory, process.name()).configFile()),
+                "Directory %s has the data and settings of %s, but no cluster.json; restore that file, or choose another --dir",
+                directory,
+                process.name());
     }
 
     /// Fails before the ports are stored, so that the same directory can be used with another base port.

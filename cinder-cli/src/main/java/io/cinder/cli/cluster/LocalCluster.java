@@ -9,6 +9,7 @@ import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RawResponse;
 import io.cinder.cli.support.Waits;
 import io.cinder.client.ClientConfig;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -60,7 +61,8 @@ public final class LocalCluster {
     /// Writes the configuration of a new cluster, and starts nothing.
     public static void initializeDirectory(Path directory, int basePort, ClusterOptions options) throws IOException {
         checkArgument(!existsIn(directory), "Directory %s already holds a cluster", directory);
-        new ClusterInitializer(Files.createDirectories(directory).toRealPath(), basePort, options).writeFiles();
+        DurableFiles.createDirectories(directory);
+        new ClusterInitializer(directory.toRealPath(), basePort, options).writeFiles();
     }
 
     public static LocalCluster open(Path directory, ProcessLifetime lifetime) throws IOException {

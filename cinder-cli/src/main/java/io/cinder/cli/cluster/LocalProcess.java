@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -135,7 +134,7 @@ public final class LocalProcess {
         try {
             // A killed JVM leaves the native libraries that it extracted.
             Directories.deleteTree(files.temporaryDirectory());
-            Files.createDirectories(files.temporaryDirectory());
+            files.createDirectories();
             Process started = lifetime.startProcess(builder, files.logFile());
             child = started;
             entry = entry.withPid(started.pid());

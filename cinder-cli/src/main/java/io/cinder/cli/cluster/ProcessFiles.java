@@ -1,10 +1,14 @@
 package io.cinder.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
@@ -14,6 +18,14 @@ record ProcessFiles(Path configFile, Path jvmOptionsFile, Path logFile, Path bac
         var settings = new Properties();
         settings.load(Reader.of(Files.readString(configFile)));
         return Maps.fromProperties(settings);
+    }
+
+    /// Other users get no access, because settings hold secrets, and logs and temporary files can hold rows.
+    void createDirectories() throws IOException {
+        for (Path path : List.of(configFile, logFile, temporaryDirectory)) {
+            DurableFiles.createPrivateDirectory(requireNonNull(path.getParent()));
+        }
+        Files.createDirectories(temporaryDirectory);
     }
 
     static ProcessFiles of(Path clusterDirectory, String processName) {

@@ -10,10 +10,10 @@ import io.cinder.cli.cluster.ProcessLifetime;
 import io.cinder.cli.cluster.ProcessRole;
 import io.cinder.cli.support.BaseCommand;
 import io.cinder.cli.support.TextTable;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
@@ -49,7 +49,8 @@ public final class ClusterCommand {
 
         @Override
         public Integer call() throws IOException {
-            Path lockPath = Files.createDirectories(directory).resolve("start.lock");
+            DurableFiles.createDirectories(directory);
+            Path lockPath = directory.resolve("start.lock");
             LocalCluster cluster;
             // Concurrent commands would otherwise launch a process twice, and store the PID of the one that fails.
             try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -3,6 +3,7 @@ package io.cinder.cli.control;
 import io.cinder.cli.support.JsonText;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ public record LabelFill(long tableId, long firstTransactionId, long labelCount) 
     }
 
     void writeTo(Path clusterDirectory) throws IOException {
-        Files.writeString(clusterDirectory.resolve(FILE_NAME), JsonText.formatLine(this));
+        DurableFiles.writePrivateFile(clusterDirectory.resolve(FILE_NAME), JsonText.formatLine(this));
     }
 
     public List<SampledLabel> sampleLabels() {

@@ -15,7 +15,6 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -38,8 +37,7 @@ public final class LocalDisk implements Disk, Closeable {
     /// Creates `directory` if it is missing, denies other users access to it, and locks it.
     public static LocalDisk open(Path directory) throws IOException {
         Path root = directory.toAbsolutePath().normalize();
-        createDurably(root);
-        Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+        DurableFiles.createPrivateDirectory(root);
         FileChannel lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();
@@ -67,7 +65,7 @@ public final class LocalDisk implements Disk, Closeable {
     @Override
     public synchronized void createDirectories(String path) throws IOException {
         // Without the lock, a second caller could find the directory and return before it is durable.
-        createDurably(resolvePath(path));
+        DurableFiles.createDirectories(resolvePath(path));
     }
 
     @Override
@@ -93,7 +91,7 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public void syncDirectory(String path) throws IOException {
-        syncEntries(resolvePath(path));
+        DurableFiles.syncPath(resolvePath(path));
     }
 
     @Override
@@ -115,20 +113,5 @@ public final class LocalDisk implements Disk, Closeable {
         Path resolved = root.resolve(path).normalize();
         checkArgument(resolved.startsWith(root), "path=%s is outside the data directory %s", path, root);
         return resolved;
-    }
-
-    private static void createDurably(Path directory) throws IOException {
-        Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDurably(parent);
-            Files.createDirectories(directory);
-            syncEntries(parent);
-        }
-    }
-
-    private static void syncEntries(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
-            channel.force(true);
-        }
     }
 }

@@ -1,0 +1,54 @@
+package io.cinder.core.runtime.system;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/// File system changes that survive a power loss once the call returns. Every call blocks.
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /// Creates `directory` and its missing ancestors.
+    public static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
+    }
+
+    /// Creates `directory` if it is missing, and sets its mode to 0700.
+    public static void createPrivateDirectory(Path directory) throws IOException {
+        createDirectories(directory);
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    /// Atomically replaces `file` by one with mode 0600, which is the mode of a new temporary file.
+    public static void writePrivateFile(Path file, String text) throws IOException {
+        Path directory = requireNonNull(file.toAbsolutePath().getParent());
+        Path temporaryFile = Files.createTempFile(directory, null, null);
+        try {
+            Files.writeString(temporaryFile, text);
+            // A rename can reach the disk before the contents, which would replace the old file by an empty one.
+            syncPath(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+        syncPath(directory);
+    }
+
+    /// Syncs the contents of a file, or the entries of a directory.
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}
