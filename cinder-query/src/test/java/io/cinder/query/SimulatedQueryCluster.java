@@ -97,7 +97,8 @@ final class SimulatedQueryCluster {
                 simulated.workers(),
                 simulated.disk(),
                 simulated.wallClock(),
-                simulated.random());
+                simulated.random(),
+                simulated.memory());
         registries.add(new PrometheusRegistry());
         return new DistributedQueryEngine(
                 new NodeContext(environment, null, process.getRpc(), null, tables, clusterEpoch),

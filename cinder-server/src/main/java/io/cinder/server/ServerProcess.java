@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.system.LocalDisk;
@@ -94,7 +96,12 @@ final class ServerProcess {
         var scheduler = new NettyScheduler(ServerProcess::haltProcess);
         var workers = new PooledWorkers(scheduler, Runtime.getRuntime().availableProcessors());
         environment = new Environment(
-                scheduler, workers, disk, InstantSource.system(), new SplittableRandom(new SecureRandom().nextLong()));
+                scheduler,
+                workers,
+                disk,
+                InstantSource.system(),
+                new SplittableRandom(new SecureRandom().nextLong()),
+                new MemoryBudget(MemoryPolicy.JVM));
         transport =
                 new NettyTransport(scheduler, new TransportConfig(address, options.host, options.clusterSecret, tls));
         rpc = createOnEventLoop(() -> new TransportRpc(scheduler, transport, environment.random()));

@@ -1,5 +1,7 @@
 package io.cinder.testkit;
 
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.rpc.Rpc;
@@ -23,6 +25,7 @@ public final class SimulatedProcess {
     private final SimulatedDisk disk;
     private long wallClockOffsetNanos;
     private long maxWorkerDelayNanos = Duration.ofMillis(2).toNanos();
+    private MemoryPolicy memoryPolicy = new MemoryPolicy(2L << 30);
     private Run run;
     private @Nullable Rpc rpc;
 
@@ -128,6 +131,11 @@ public final class SimulatedProcess {
         rpc = null;
     }
 
+    /// Sets the heap size from which the next runs derive their memory budget.
+    public void setHeapBytes(long heapBytes) {
+        memoryPolicy = new MemoryPolicy(heapBytes);
+    }
+
     /// Moves the wall clock by `offset`, which may be negative.
     public void jumpWallClock(Duration offset) {
         wallClockOffsetNanos += offset.toNanos();
@@ -152,7 +160,8 @@ public final class SimulatedProcess {
         var scheduler = new SimulatedScheduler(simulation, address.host(), random.nextLong(1L << 50));
         var workers = new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1));
         InstantSource wallClock = () -> WALL_CLOCK_ORIGIN.plusNanos(simulation.getNanoTime() + wallClockOffsetNanos);
-        var environment = new Environment(scheduler, workers, disk.mount(), wallClock, random.split());
+        var environment = new Environment(
+                scheduler, workers, disk.mount(), wallClock, random.split(), new MemoryBudget(memoryPolicy));
         return new Run(scheduler, workers, environment, simulation.getNetwork().createTransport(address, scheduler));
     }
 

@@ -4,6 +4,8 @@ import com.google.common.io.Closer;
 import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.cluster.PortRange;
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.system.LocalDisk;
@@ -57,7 +59,12 @@ public final class NodeFleet implements Closeable {
             resources.<Closeable>register(transport::close);
             transport.start();
             var environment = new Environment(
-                    scheduler, new PooledWorkers(scheduler, 1), disk, InstantSource.system(), new SplittableRandom());
+                    scheduler,
+                    new PooledWorkers(scheduler, 1),
+                    disk,
+                    InstantSource.system(),
+                    new SplittableRandom(),
+                    new MemoryBudget(MemoryPolicy.JVM));
             String name = "node-" + (starts.size() + 1);
             starts.add(Futures.callOnEventLoop(
                     scheduler,

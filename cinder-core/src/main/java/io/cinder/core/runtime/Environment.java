@@ -1,11 +1,18 @@
 package io.cinder.core.runtime;
 
+import io.cinder.core.memory.MemoryBudget;
 import java.time.InstantSource;
 import java.util.random.RandomGenerator;
 
-/// Everything nondeterministic that protocol code may use, apart from the network.
+/// The resources of a process, and everything nondeterministic that protocol code may use, apart from the network.
 ///
 /// @param wallClock for timestamps that users see and for expiry; it may jump, and no promise depends on it
 /// @param random for the event loop only; not for secrets
+/// @param memory to which every allocation that grows with a request is charged first
 public record Environment(
-        Scheduler scheduler, Workers workers, Disk disk, InstantSource wallClock, RandomGenerator random) {}
+        Scheduler scheduler,
+        Workers workers,
+        Disk disk,
+        InstantSource wallClock,
+        RandomGenerator random,
+        MemoryBudget memory) {}
