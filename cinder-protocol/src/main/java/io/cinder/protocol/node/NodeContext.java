@@ -15,4 +15,23 @@ public record NodeContext(
         Rpc rpc,
         CoordinatorClient coordinator,
         MetadataClient metadata,
-        int clusterEpoch) {}
+        int clusterEpoch,
+        PeerHealth peerHealth) {
+    /// Creates the context of a node that has not yet called any other.
+    public NodeContext(
+            Environment environment,
+            NodeIncarnation incarnation,
+            Rpc rpc,
+            CoordinatorClient coordinator,
+            MetadataClient metadata,
+            int clusterEpoch) {
+        this(
+                environment,
+                incarnation,
+                rpc,
+                coordinator,
+                metadata,
+                clusterEpoch,
+                new PeerHealth(environment.scheduler(), metadata::findCachedNode));
+    }
+}

@@ -1,0 +1,79 @@
+package io.cinder.protocol.node;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/// What a node knows about the responsiveness of the others. Loads, scans and repairs all report to it, so a stall
+/// that one of them meets is avoided by the rest. It belongs to the event loop.
+///
+/// It only orders choices: a node that is not healthy must still be tried when no other can serve.
+public final class PeerHealth {
+    /// A paused node then delays about 2% of the scans, and a recovered one soon gets its share again.
+    private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /// In the order of preference.
+    public enum Status {
+        RESPONSIVE,
+        /// It was suspected earlier, and has answered nothing since. Requests that are cheap to hedge should probe it.
+        UNCONFIRMED,
+        /// It was slow or failed a moment ago.
+        SUSPECTED,
+        /// The coordinator does not list it as alive.
+        DOWN
+    }
+
+    private record Response(long requestNanos, long responseNanos) {}
+
+    private final Scheduler scheduler;
+    private final Function<NodeId, Optional<NodeDescriptor>> findNode;
+    private final Map<NodeId, Long> suspicionNanosByNode = new HashMap<>();
+    private final Map<NodeId, Response> lastResponses = new HashMap<>();
+
+    public PeerHealth(Scheduler scheduler, Function<NodeId, Optional<NodeDescriptor>> findNode) {
+        this.scheduler = scheduler;
+        this.findNode = findNode;
+    }
+
+    /// Reports a request that failed, or that is late by the measure of its sender.
+    ///
+    /// Responses do not shorten the suspicion, because a node with a slow disk still answers some requests at once.
+    public void suspectNode(NodeId nodeId) {
+        suspicionNanosByNode.put(nodeId, scheduler.getNanoTime());
+    }
+
+    /// @param requestNanos when the answered request was sent
+    public void recordResponse(NodeId nodeId, long requestNanos) {
+        lastResponses.put(nodeId, new Response(requestNanos, scheduler.getNanoTime()));
+    }
+
+    public Status getStatus(NodeId nodeId) {
+        if (findNode.apply(nodeId)
+                .filter(node -> node.state() == NodeState.ALIVE)
+                .isEmpty()) {
+            return Status.DOWN;
+        }
+        Long suspicionNanos = suspicionNanosByNode.get(nodeId);
+        if (suspicionNanos == null) {
+            return Status.RESPONSIVE;
+        }
+        if (scheduler.getNanoTime() - suspicionNanos < SUSPICION_NANOS) {
+            return Status.SUSPECTED;
+        }
+        Response response = lastResponses.get(nodeId);
+        return response != null && response.responseNanos() - suspicionNanos > 0
+                ? Status.RESPONSIVE
+                : Status.UNCONFIRMED;
+    }
+
+    /// Returns whether the node is alive and not suspected.
+    public boolean isHealthy(NodeId nodeId) {
+        return getStatus(nodeId).compareTo(Status.SUSPECTED) < 0;
+    }
+}
