@@ -125,7 +125,7 @@ class PreparedTransactionTest {
                 new LoadCounters(1, 0, 0, 10),
                 List.of(new TabletManifest(tabletId, 1, 1)),
                 List.of());
-        cluster.call(new FinishWrite(writer, manifest));
+        cluster.call(new FinishWrite(writer, manifest, 0));
         return CoordinatorFixture.acknowledgeBy(manifest, cluster.nodes);
     }
 

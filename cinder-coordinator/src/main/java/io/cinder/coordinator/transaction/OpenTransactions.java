@@ -106,6 +106,10 @@ public final class OpenTransactions {
                         : transactions.firstKey().value());
     }
 
+    int getFeatureLevel() {
+        return store.getFeatureLevel();
+    }
+
     TransactionIds getIds() {
         return ids;
     }

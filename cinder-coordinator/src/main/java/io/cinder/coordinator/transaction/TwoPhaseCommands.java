@@ -9,6 +9,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -21,6 +22,7 @@ import io.cinder.protocol.twophase.RollBackTransaction;
 import io.cinder.protocol.twophase.StartWrite;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.twophase.TwoPhaseState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -96,7 +98,9 @@ public final class TwoPhaseCommands {
                 List.of(),
                 List.of());
         transactions.setTwoPhaseState(
-                transaction, new TwoPhaseState(emptyCommit, 0, command.writer(), false), command.idleTimeout());
+                transaction,
+                new TwoPhaseState(emptyCommit, 0, command.writer(), false, List.of()),
+                command.idleTimeout());
         return new BeginTwoPhase.Response(BeginTwoPhase.Outcome.OPENED, statuses.getStatus(transaction.id()));
     }
 
@@ -112,8 +116,8 @@ public final class TwoPhaseCommands {
                         "transactionId=%s already has the maximum of %d loads"
                                 .formatted(transaction.id(), MAX_WRITE_COUNT));
             }
-            var writing = new TwoPhaseState(twoPhase.state().commit(), command.writeCount(), command.writer(), false);
-            transactions.setTwoPhaseState(transaction, writing, twoPhase.idleTimeout());
+            transactions.setTwoPhaseState(
+                    transaction, twoPhase.state().withWriter(command.writer()), twoPhase.idleTimeout());
         });
     }
 
@@ -121,7 +125,12 @@ public final class TwoPhaseCommands {
         CommitTransaction commit = command.commit().withAcknowledgements(List.of());
         return changeUnprepared(commit.transactionId(), (transaction, twoPhase) -> {
             if (command.writer().equals(twoPhase.state().writer())) {
-                var idle = new TwoPhaseState(commit, twoPhase.state().writeCount() + 1, null, false);
+                var payloadHashes = new ArrayList<>(twoPhase.state().payloadHashes());
+                if (transactions.getFeatureLevel() >= FeatureLevel.LEVEL_2) {
+                    payloadHashes.add(command.payloadHash());
+                }
+                var idle = new TwoPhaseState(
+                        commit, twoPhase.state().writeCount() + 1, null, false, List.copyOf(payloadHashes));
                 layoutCondition
                         .findViolation(transaction, commit)
                         .ifPresentOrElse(
@@ -136,8 +145,7 @@ public final class TwoPhaseCommands {
             CommitTransaction commit = twoPhase.state().commit();
             if (isIdleAfter(twoPhase.state(), command.writeCount())
                     && quorumCheck.hasQuorum(commit.withAcknowledgements(command.acknowledgements()))) {
-                transactions.setTwoPhaseState(
-                        transaction, new TwoPhaseState(commit, command.writeCount(), null, true), command.timeout());
+                transactions.setTwoPhaseState(transaction, twoPhase.state().toPrepared(), command.timeout());
             }
         });
     }

@@ -39,4 +39,11 @@ public class CinderException extends RuntimeException {
     public String getMessage() {
         return requireNonNull(super.getMessage());
     }
+
+    /// Returns the text for a log. The message about an invalid request can quote row values, so it is omitted.
+    public String getLogMessage() {
+        return code.getCategory() == ErrorCategory.INVALID_REQUEST
+                ? "(message omitted, because it can quote row values)"
+                : getMessage();
+    }
 }

@@ -204,11 +204,14 @@ final class PushAttempt {
             completePush(new PushOutcome.Duplicate(original));
             return;
         }
-        String difference = isSameTable ? "with another payload or other options" : "to another table";
+        // The user may have no privilege on another table, so its load is not described.
+        String difference = isSameTable
+                ? "with another payload or other options, by transactionId=%s with rowCount=%d"
+                        .formatted(original.transactionId(), original.rowCount())
+                : "to another table";
         completePush(new PushOutcome.Failed(new CinderException(
                 ErrorCode.LABEL_CONFLICT,
-                "Label '%s' was committed %s, by transactionId=%s with rowCount=%d; this request loaded nothing"
-                        .formatted(request.label(), difference, original.transactionId(), original.rowCount()))));
+                "Label '%s' was committed %s; this request loaded nothing".formatted(request.label(), difference))));
     }
 
     private <T> void continueWith(CompletableFuture<T> step, Consumer<T> nextStep) {

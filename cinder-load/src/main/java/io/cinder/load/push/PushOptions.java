@@ -5,22 +5,31 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.OptionReader;
+import io.cinder.protocol.twophase.PrepareTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// The options of a push.
 ///
 /// @param maxFilterRatio the fraction of rows that may be invalid
 /// @param preparedTimeout how long a two-phase push waits for its commit
-public record PushOptions(InputOptions input, Duration timeout, double maxFilterRatio, Duration preparedTimeout) {
+/// @param sequenceNumber the index of this load within its two-phase transaction, if the client states it
+public record PushOptions(
+        InputOptions input,
+        Duration timeout,
+        double maxFilterRatio,
+        Duration preparedTimeout,
+        @Nullable Integer sequenceNumber) {
     /// The default of Stream Load.
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
 
-    /// Covers a weekend, because a failed Flink job loses its last checkpoint's rows unless it is restored by then.
-    private static final Duration DEFAULT_PREPARED_TIMEOUT = Duration.ofDays(3);
+    /// The client of a prepared transaction has discarded its rows, so an expiry would lose them.
+    private static final Duration DEFAULT_PREPARED_TIMEOUT = PrepareTransaction.NO_TIMEOUT;
 
-    /// A Doris or StarRocks option that Cinder lacks. It is refused, so that no client relies on its effect.
+    /// A Doris or StarRocks option that Cinder lacks. It is refused, so that no client relies on its effect. Options
+    /// that only tune resources or diagnostics, such as `exec_mem_limit`, change no result and are ignored.
     ///
     /// @param neutralValue the value that asks for what Cinder does anyway
     private record UnsupportedOption(String name, String neutralValue) {}
@@ -39,22 +48,10 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
             new UnsupportedOption("unique_key_update_mode", ""),
             new UnsupportedOption("sql", ""),
             new UnsupportedOption("group_commit", "off_mode"),
-            new UnsupportedOption("partial_update_mode", ""),
-            new UnsupportedOption("load_to_single_tablet", "false"),
-            new UnsupportedOption("memtable_on_sink_node", ""),
-            new UnsupportedOption("enable_profile", "false"),
-            new UnsupportedOption("exec_mem_limit", ""),
-            new UnsupportedOption("load_mem_limit", ""),
-            new UnsupportedOption("send_batch_parallelism", ""),
-            new UnsupportedOption("load_dop", ""),
-            new UnsupportedOption("log_rejected_record_num", "0"),
-            new UnsupportedOption("comment", ""),
-            new UnsupportedOption("cloud_cluster", ""),
-            new UnsupportedOption("compute_group", ""),
-            new UnsupportedOption("warehouse", ""));
+            new UnsupportedOption("partial_update_mode", ""));
 
     public PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
-        this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT);
+        this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT, null);
     }
 
     /// @param headers by lower-case name; names that are not options are ignored
@@ -67,7 +64,10 @@ public record PushOptions(InputOptions input, Duration timeout, double maxFilter
                 input,
                 readTimeout(reader),
                 reader.findRatio("max_filter_ratio").orElse(0.0),
-                readPreparedTimeout(reader));
+                readPreparedTimeout(reader),
+                reader.findInteger(0, Integer.MAX_VALUE, "sequence_number")
+                        .map(Math::toIntExact)
+                        .orElse(null));
     }
 
     public static void checkSupported(Map<String, String> headers) {

@@ -89,7 +89,7 @@ public final class PushService {
                             request.label(),
                             report.transactionId(),
                             error.getCode(),
-                            error.getMessage());
+                            error.getLogMessage());
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -96,8 +97,15 @@ final class TwoPhasePush {
                     ErrorCode.INVALID_ARGUMENT,
                     "The transaction with label '%s' did not begin on table '%s'"
                             .formatted(request.label(), request.tableName())));
+            return;
+        }
+        var sequence = new LoadSequence(status, request.options().sequenceNumber());
+        if (sequence.isRetry()) {
+            pipeline.skipParsing();
         } else {
-            continueWith(transactions.startWrite(status), this::startLoading);
+            sequence.findGapError()
+                    .ifPresentOrElse(
+                            this::failPush, () -> continueWith(transactions.startWrite(status), this::startLoading));
         }
     }
 
@@ -130,6 +138,9 @@ final class TwoPhasePush {
         timeoutTimer.cancel();
         phases.markBoundary();
         inputBytes = input.sizeBytes();
+        if (target != null && completeIfRepeated(target, input.fingerprint())) {
+            return;
+        }
         CompletableFuture<TransactionStatus> status =
                 transactions.finishWrite(requireNonNull(write), input.fingerprint(), tally.getCounters(inputBytes));
         if (target == null) {
@@ -145,6 +156,19 @@ final class TwoPhasePush {
                         "The transaction with label '%s' may or may not hold the rows, so abort it: %s"
                                 .formatted(request.label(), failure.getMessage()),
                         failure)));
+    }
+
+    /// Returns false if the load is a new one, whose rows must be added to the transaction.
+    private boolean completeIfRepeated(TransactionStatus status, Fingerprint fingerprint) {
+        var sequence = new LoadSequence(status, request.options().sequenceNumber());
+        Optional<CinderException> error = sequence.findPayloadError(
+                fingerprint, tally.getCounters(inputBytes).loadedRowCount());
+        if (error.isPresent()) {
+            failPush(error.get());
+        } else if (sequence.isRetry()) {
+            completePush(new PushOutcome.Pending());
+        }
+        return error.isPresent() || sequence.isRetry();
     }
 
     private void reportStatus(TransactionStatus status) {

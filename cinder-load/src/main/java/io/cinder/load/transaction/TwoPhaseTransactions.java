@@ -103,7 +103,8 @@ public final class TwoPhaseTransactions {
                                 : FingerprintHasher.combineFingerprints(
                                         earlier.commit().fingerprint(), fingerprint),
                         earlier.commit().counters().plus(counters));
-        return context.callCoordinator(new FinishWrite(requireNonNull(earlier.writer()), commit));
+        return context.callCoordinator(
+                new FinishWrite(requireNonNull(earlier.writer()), commit, fingerprint.lowBits()));
     }
 
     /// Stops a failed write and aborts its transaction, unless that is prepared. The write's segments have taken

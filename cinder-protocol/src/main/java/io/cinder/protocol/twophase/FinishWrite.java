@@ -7,5 +7,7 @@ import io.cinder.protocol.transaction.CommitTransaction;
 /// Ends the write of `writer`, if it is the running one.
 ///
 /// @param commit the manifest of this write together with all earlier ones
+/// @param payloadHash the low bits of the fingerprint of this write alone
 @TypeId(263)
-public record FinishWrite(WriterId writer, CommitTransaction commit) implements Command<TransactionStatus> {}
+public record FinishWrite(WriterId writer, CommitTransaction commit, long payloadHash)
+        implements Command<TransactionStatus> {}

@@ -16,4 +16,7 @@ public record PrepareTransaction(
         int writeCount,
         List<CommitTransaction.Acknowledgement> acknowledgements,
         Duration timeout)
-        implements Command<TransactionStatus> {}
+        implements Command<TransactionStatus> {
+    /// Never expires. It is a duration, so that coordinators of every feature level apply it.
+    public static final Duration NO_TIMEOUT = Duration.ofDays(200 * 365);
+}

@@ -1,6 +1,8 @@
 package io.cinder.protocol.twophase;
 
+import io.cinder.core.id.Fingerprint;
 import io.cinder.protocol.transaction.CommitTransaction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The replicated state of an open two-phase transaction, from which any node can continue it.
@@ -8,5 +10,26 @@ import org.jspecify.annotations.Nullable;
 /// @param commit the manifest of the finished writes, without acknowledgements
 /// @param writeCount the number of finished writes; it tells a current command from a delayed copy
 /// @param writer the running write. Writes exclude each other, because each continues the segment indexes of the last.
+/// @param payloadHashes the low fingerprint bits of the writes that finished at feature level 2 or later, oldest first
 public record TwoPhaseState(
-        CommitTransaction commit, int writeCount, @Nullable WriterId writer, boolean prepared) {}
+        CommitTransaction commit,
+        int writeCount,
+        @Nullable WriterId writer,
+        boolean prepared,
+        List<Long> payloadHashes) {
+    /// Returns whether the finished write with `writeIndex` is known to have had this payload.
+    public boolean hasPayload(int writeIndex, Fingerprint fingerprint) {
+        int hashIndex = writeIndex - (writeCount - payloadHashes.size());
+        return hashIndex >= 0
+                ? payloadHashes.get(hashIndex) == fingerprint.lowBits()
+                : writeCount == 1 && commit.fingerprint().equals(fingerprint);
+    }
+
+    public TwoPhaseState withWriter(WriterId newWriter) {
+        return new TwoPhaseState(commit, writeCount, newWriter, false, payloadHashes);
+    }
+
+    public TwoPhaseState toPrepared() {
+        return new TwoPhaseState(commit, writeCount, null, true, payloadHashes);
+    }
+}
