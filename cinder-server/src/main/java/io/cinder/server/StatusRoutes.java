@@ -10,6 +10,7 @@ import io.cinder.protocol.membership.NodeState;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.ResponseStream;
 import io.cinder.server.http.Router;
+import io.cinder.server.security.VisibleMetrics;
 import io.netty.handler.codec.http.HttpMethod;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -72,7 +73,8 @@ final class StatusRoutes {
 
     private void sendMetrics(HttpExchange exchange) throws IOException {
         ResponseStream response = exchange.openResponseStream(PrometheusTextFormatWriter.CONTENT_TYPE);
-        PrometheusTextFormatWriter.create().write(response, registry.scrape());
+        PrometheusTextFormatWriter.create()
+                .write(response, VisibleMetrics.filterMetrics(registry.scrape(), exchange.getAccount()));
         response.finish();
     }
 

@@ -223,10 +223,12 @@ final class JobDriver {
         String message =
                 "A task failed on node '%s': %s".formatted(node.descriptor().name(), failure.getMessage());
         LOG.warn(
-                "transactionId={} label={}: {}",
+                "A task of transactionId={} label={} failed on node={} with code={}: {}",
                 job.getId(),
                 job.getDefinition().request().begin().label(),
-                message);
+                node.descriptor().name(),
+                failure.getCode(),
+                failure.getLogMessage());
         long nowNanos = context.scheduler().getNanoTime();
         if (failingSinceNanos == null) {
             failingSinceNanos = nowNanos;

@@ -7,5 +7,7 @@ public enum Privilege {
     /// Read rows.
     SELECT,
     /// Everything within the scope of the grant, DDL included.
-    ADMIN
+    ADMIN,
+    /// Read definitions, the load history and metrics, but no row values. It needs feature level 2.
+    MONITOR
 }

@@ -3,6 +3,7 @@ package io.cinder.protocol.user;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A user, with everything that a node needs to authenticate it and to authorize its requests.
 public record UserAccount(String name, String passwordHash, List<Grant> grants) {
@@ -35,6 +36,13 @@ public record UserAccount(String name, String passwordHash, List<Grant> grants) 
 
     public boolean hasAnyPrivilege(String databaseName, String tableName) {
         return grants.stream().anyMatch(grant -> grant.coversTable(databaseName, tableName));
+    }
+
+    /// Returns whether the user may read the rejected values of a load that `senderName` sent.
+    public boolean canReadLoadInput(@Nullable String senderName, String databaseName, String tableName) {
+        return name.equals(senderName)
+                ? hasAnyPrivilege(databaseName, tableName)
+                : hasPrivilege(Privilege.SELECT, databaseName, tableName);
     }
 
     public void checkPrivilege(Privilege privilege, String databaseName, String tableName) {

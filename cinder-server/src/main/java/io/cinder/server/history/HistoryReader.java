@@ -101,9 +101,9 @@ final class HistoryReader {
     }
 
     private Stream<LoadEntry> describeVisible(Stream<TransactionRecord> records) {
-        return records.map(record ->
-                        new LoadEntry(record, databaseNames.get(record.databaseId()), tableNames.get(record.tableId())))
-                .filter(entry -> entry.isVisibleTo(account));
+        return records.map(record -> new LoadEntry(
+                        record, databaseNames.get(record.databaseId()), tableNames.get(record.tableId()), account))
+                .filter(LoadEntry::isVisible);
     }
 
     private <R> R callCoordinator(LeaderRequest<R> request) {

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param databaseName null if the database has been dropped
 /// @param tableName null if the table has been dropped
+/// @param reader the user to whom the entry is shown
 record LoadEntry(
         TransactionRecord transaction,
         @Nullable String databaseName,
-        @Nullable String tableName) {
-    /// The entries of a dropped object need a grant that covers every object of its kind.
-    boolean isVisibleTo(UserAccount account) {
-        return account.hasAnyPrivilege(
-                Objects.requireNonNullElse(databaseName, Grant.ALL), Objects.requireNonNullElse(tableName, Grant.ALL));
+        @Nullable String tableName,
+        UserAccount reader) {
+    boolean isVisible() {
+        return reader.hasAnyPrivilege(getScope(databaseName), getScope(tableName));
     }
 
     long getTransactionId() {
@@ -57,8 +57,19 @@ record LoadEntry(
                 : null;
     }
 
+    /// A reason can quote a rejected value.
     @Nullable
     String getAbortReason() {
-        return transaction.status() instanceof TransactionRecord.Aborted aborted ? aborted.reason() : null;
+        if (!(transaction.status() instanceof TransactionRecord.Aborted aborted)) {
+            return null;
+        }
+        return reader.canReadLoadInput(transaction.userName(), getScope(databaseName), getScope(tableName))
+                ? aborted.reason()
+                : "The reason for another user's load needs the SELECT privilege";
+    }
+
+    /// The entries of a dropped object need a grant that covers every object of its kind.
+    private static String getScope(@Nullable String objectName) {
+        return Objects.requireNonNullElse(objectName, Grant.ALL);
     }
 }

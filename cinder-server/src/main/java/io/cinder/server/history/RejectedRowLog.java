@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,8 +60,15 @@ public final class RejectedRowLog {
             new ThreadPoolExecutor.DiscardPolicy());
 
     /// @param rows the first of the `rejectedRowCount` rows
+    /// @param userName null if release 0.1.0 stored the attempt
     public record Attempt(
-            String database, String table, String label, long txnId, long rejectedRowCount, List<RejectedRow> rows) {}
+            String database,
+            String table,
+            String label,
+            long txnId,
+            long rejectedRowCount,
+            List<RejectedRow> rows,
+            @Nullable String userName) {}
 
     @TypeId(713)
     record FindAttempts(String databaseName, String label) implements Request<FoundAttempts> {}
@@ -98,7 +106,8 @@ public final class RejectedRowLog {
                     request.label().text(),
                     transactionId.value(),
                     report.counters().rejectedRowCount(),
-                    report.rejectedRows());
+                    report.rejectedRows(),
+                    request.userName());
             fileThread.execute(() -> storeAttempt(attempt));
         }
     }
@@ -139,7 +148,7 @@ public final class RejectedRowLog {
         NodeResponses<FoundAttempts> responses = NodeResponses.collectResponses(node, request, LOOKUP_TIMEOUT);
         List<Attempt> found = responses.responsesByNodeName().values().stream()
                 .flatMap(response -> response.attempts().stream())
-                .filter(attempt -> account.hasAnyPrivilege(databaseName, attempt.table()))
+                .filter(attempt -> account.canReadLoadInput(attempt.userName(), databaseName, attempt.table()))
                 .sorted(Comparator.comparingLong(Attempt::txnId).reversed())
                 .toList();
         exchange.sendJson(

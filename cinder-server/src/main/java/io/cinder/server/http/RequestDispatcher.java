@@ -163,7 +163,7 @@ final class RequestDispatcher {
                         "Aborting the response to {} for {}: {}",
                         path,
                         exchange.getClientAddress(),
-                        error.getMessage());
+                        error.getLogMessage());
                 exchange.abortResponse();
                 return;
             }

@@ -18,12 +18,14 @@ final class RequestBody implements BodyListener {
 
     private final HttpExchange exchange;
     private final InputQueue queue;
+    private final BodyDigests digests;
     private final AtomicBoolean started = new AtomicBoolean();
     /// Belongs to the I/O thread.
     private long receivedBytes;
 
     RequestBody(HttpExchange exchange, PushService pushes) {
         this.exchange = exchange;
+        this.digests = new BodyDigests(exchange::findHeader);
         this.queue = pushes.createBody(exchange.getContentLength(), this::resumeReading);
     }
 
@@ -43,6 +45,7 @@ final class RequestBody implements BodyListener {
     @Override
     public void onContent(ByteBuf content) {
         receivedBytes += content.readableBytes();
+        digests.addBytes(content);
         boolean acceptsMore = content.readableBytes() < MIN_RETAINED_BYTES
                 ? queue.addBytes(ByteBuffer.wrap(ByteBufUtil.getBytes(content)), () -> {})
                 : queue.addBytes(content.retain().nioBuffer(), content::release);
@@ -54,7 +57,7 @@ final class RequestBody implements BodyListener {
 
     @Override
     public void onEnd() {
-        queue.endInput();
+        digests.findMismatch().ifPresentOrElse(queue::failInput, queue::endInput);
     }
 
     @Override

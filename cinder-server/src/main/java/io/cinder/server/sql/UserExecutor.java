@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.ddl.DdlCommand;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.user.ChangeGrants;
 import io.cinder.protocol.user.ChangePassword;
 import io.cinder.protocol.user.CreateUser;
@@ -99,6 +100,10 @@ public final class UserExecutor implements StatementExecutor<UserStatement> {
     }
 
     private static List<Grant> listGrants(UserStatement.ChangeGrants change, StatementContext context) {
+        if (change.privilegeNames().contains(Privilege.MONITOR.name())) {
+            FeatureLevel.checkEnabled(
+                    context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "The MONITOR privilege");
+        }
         String databaseName = context.resolveDatabaseName(change.scope().databaseName());
         return change.privilegeNames().stream()
                 .distinct()

@@ -53,6 +53,12 @@ class RejectedRowFilesTest {
 
     private static Attempt createAttempt(String label, long transactionId) {
         return new Attempt(
-                "retail", "sales", label, transactionId, 1, List.of(new RejectedRow(2, "amount", "x", "not a number")));
+                "retail",
+                "sales",
+                label,
+                transactionId,
+                1,
+                List.of(new RejectedRow(2, "amount", "x", "not a number")),
+                "gateway");
     }
 }

@@ -98,7 +98,10 @@ public final class UserParser {
         if (tokens.accept("ADMIN", "ADMIN_PRIV", "ALL PRIVILEGES", "ALL")) {
             return "ADMIN";
         }
-        throw tokens.createError("LOAD, SELECT or ADMIN");
+        if (tokens.accept("MONITOR")) {
+            return "MONITOR";
+        }
+        throw tokens.createError("MONITOR, LOAD, SELECT or ADMIN");
     }
 
     private static QualifiedName parseScope(TokenCursor tokens) {

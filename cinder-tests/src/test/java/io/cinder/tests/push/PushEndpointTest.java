@@ -132,6 +132,19 @@ class PushEndpointTest {
                 .containsOnly("81234567890123456789.05");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Content-MD5,+/8WNuwxevbPMHNVV0GEQA==",
+        "Content-Digest,sha-256=:p7xNshmCmmCtUfL4Io6LlcCYTWVAfN8aaG0S2igWpWA=:"
+    })
+    void commitsOnlyTheBodyThatMatchesItsDigest(String header, String digest) {
+        assertThat(sendFailingPush(createPush("2,,,\n").withHeader(header, digest), 400, "MALFORMED_INPUT"))
+                .contains(header);
+        sendPush(createPush("1,,,\n").withHeader(header, digest), 200);
+
+        assertThat(cluster.queryRows(database, "SELECT id FROM prices")).containsExactly("1");
+    }
+
     @Test
     void reportsToleratedRows() {
         JsonNode response = sendPush(createPush("1,,,\n2,free,,\n").withHeader("max_filter_ratio", "0.5"), 200);

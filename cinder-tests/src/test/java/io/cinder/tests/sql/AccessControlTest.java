@@ -1,9 +1,13 @@
 package io.cinder.tests.sql;
 
 import static io.cinder.tests.sql.JdbcDriver.queryColumn;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.cli.support.RawHttpClient;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.Waits;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.client.Push;
@@ -11,7 +15,9 @@ import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -25,6 +31,40 @@ class AccessControlTest {
     AccessControlTest(TestCluster cluster) {
         this.cluster = cluster;
         database = cluster.createDatabase("CREATE TABLE sales (n INT)", "CREATE TABLE salaries (n INT)");
+    }
+
+    @Test
+    void showsRejectedValuesOnlyToTheirSenderOrWithSelect() {
+        String user = "sender_" + database;
+        executeAsRoot("CREATE USER " + user + " IDENTIFIED BY 'first'");
+        executeAsRoot("GRANT LOAD, MONITOR ON sales TO " + user);
+        cluster.sendRequest(0, RawRequest.ofPush(database, "sales", "foreign", UTF_8.encode("secret")));
+        RawRequest foreignRows = RawRequest.ofGet("/api/" + database + "/rejected_rows?label=foreign");
+        String authorization = "Basic " + Base64.getEncoder().encodeToString((user + ":first").getBytes(UTF_8));
+
+        try (var client = new RawHttpClient(cluster.getNodes().getFirst().getHttpUrl(), authorization)) {
+            Function<RawRequest, String> send =
+                    request -> client.sendRequest(request, TestCluster.TIMEOUT).body();
+            assertThat(send.apply(RawRequest.ofPush(database, "sales", "own", UTF_8.encode("mistake"))))
+                    .contains("mistake");
+            assertThat(send.apply(RawRequest.ofGet("/api/" + database + "/rejected_rows?label=own")))
+                    .contains("mistake");
+            assertThat(send.apply(foreignRows)).contains("\"attempts\":[]");
+            RawRequest history = RawRequest.ofSql(
+                    database, "SELECT state, error_msg FROM information_schema.loads WHERE label = 'foreign'");
+            Waits.waitUntil(
+                    "the load is aborted",
+                    TestCluster.TIMEOUT,
+                    () -> send.apply(history).contains("ABORTED"));
+            assertThat(send.apply(history)).doesNotContain("secret");
+            assertThat(send.apply(RawRequest.ofSql(database, "SELECT * FROM sales")))
+                    .contains(DENIED);
+
+            executeAsRoot("GRANT SELECT ON sales TO " + user);
+
+            assertThat(send.apply(foreignRows)).contains("secret");
+            assertThat(send.apply(history)).contains("secret");
+        }
     }
 
     @Test
