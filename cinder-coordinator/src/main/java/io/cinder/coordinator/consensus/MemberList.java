@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /// The members of the group from the entry at `logIndex` onwards.
 record MemberList(long logIndex, List<GroupMember> voters, List<GroupMember> learners) {
     static MemberList of(long logIndex, Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {
-        List<GroupMember> all = members.stream().map(GroupMember.class::cast).toList();
+        List<GroupMember> all = PlaceholderVoter.listRealMembers(members);
         return new MemberList(
                 logIndex,
                 all.stream().filter(voters::contains).toList(),

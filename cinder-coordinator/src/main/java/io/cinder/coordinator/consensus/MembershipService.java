@@ -45,8 +45,8 @@ final class MembershipService {
     GetCoordinatorAddresses.Response getAddresses() {
         return new GetCoordinatorAddresses.Response(
                 node.getCommittedMembers().getLogIndex(),
-                node.getCommittedMembers().getMembers().stream()
-                        .map(member -> ((GroupMember) member).address())
+                PlaceholderVoter.listRealMembers(node.getCommittedMembers().getMembers()).stream()
+                        .map(GroupMember::address)
                         .toList());
     }
 
@@ -206,7 +206,7 @@ final class MembershipService {
     }
 
     private Stream<GroupMember> streamMembers() {
-        return node.state().members().stream().map(GroupMember.class::cast);
+        return PlaceholderVoter.listRealMembers(node.state().members()).stream();
     }
 
     private Stream<GroupMember> streamVotersExcept(GroupMember excluded) {

@@ -13,7 +13,12 @@ import java.util.List;
 
 /// Converts between MicroRaft's entries, snapshots and members and the records that Cinder stores.
 final class RaftModels {
-    static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+    static final RaftModelFactory FACTORY = new DefaultRaftModelFactory() {
+        @Override
+        public UpdateRaftGroupMembersOp.UpdateRaftGroupMembersOpBuilder createUpdateRaftGroupMembersOpBuilder() {
+            return new PlaceholderVoter.MemberChangeBuilder(super.createUpdateRaftGroupMembersOpBuilder());
+        }
+    };
 
     private RaftModels() {}
 
@@ -46,8 +51,8 @@ final class RaftModels {
     static RaftGroupMembersView toView(MemberList members) {
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(members.logIndex())
-                .setMembers(List.copyOf(members.listMembers()))
-                .setVotingMembers(List.copyOf(members.voters()))
+                .setMembers(PlaceholderVoter.padEndpoints(members.listMembers(), members.voters()))
+                .setVotingMembers(PlaceholderVoter.padEndpoints(members.voters(), members.voters()))
                 .build();
     }
 

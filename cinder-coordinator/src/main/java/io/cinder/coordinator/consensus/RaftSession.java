@@ -88,6 +88,7 @@ final class RaftSession implements RaftExecutor.Listener {
                 .setRestoredState(RaftModels.toRestoredState(localMember, admission.initialMembers(), storage))
                 .setConfig(createRaftConfig(context.config()))
                 .setExecutor(executor)
+                .setModelFactory(RaftModels.FACTORY)
                 .setTransport(new EnvelopeSender())
                 .setStateMachine(stateMachine)
                 .setStore(new RaftStoreAdapter(storage, executor))
@@ -306,6 +307,9 @@ final class RaftSession implements RaftExecutor.Listener {
     private final class EnvelopeSender implements Transport {
         @Override
         public void send(RaftEndpoint endpoint, RaftMessage message) {
+            if (endpoint.equals(PlaceholderVoter.MEMBER)) {
+                return;
+            }
             RaftEnvelope.Payload payload = RaftMessages.toPayload(
                     message, storage.getLastPosition().index(), context.config().transferChunkBytes());
             if (executor.isStopped() || !isAllowed(payload)) {

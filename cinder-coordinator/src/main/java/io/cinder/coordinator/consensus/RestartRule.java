@@ -136,7 +136,7 @@ final class RestartRule {
 
     private int getRequiredReplyCount(MemberList list) {
         int voterCount = list.voters().size();
-        // With an even number of voters, MicroRaft commits an entry on half of them.
+        // With an even number of voters, a leader of release 0.1.0 commits an entry on half of them.
         int smallestQuorum = Math.ceilDiv(voterCount, 2);
         return Math.min(voterCount - smallestQuorum + 1, listVotingPeers(list).size());
     }

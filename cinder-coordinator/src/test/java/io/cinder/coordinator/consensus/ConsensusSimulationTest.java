@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,22 +19,24 @@ class ConsensusSimulationTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void staysSafeDuringFaultsAndProgressesAfterThem(int memberCount) {
-        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-                .mapToObj(seed -> findFailure(new FaultScenario(seed, memberCount, UnaryOperator.identity())))
-                .flatMap(Optional::stream)
-                .toList();
-        assertThat(failures).isEmpty();
+        assertAllSeedsPass(seed -> new FaultScenario(seed, memberCount, UnaryOperator.identity()).runScenario());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void violatesSafetyWithoutRestartRule(int memberCount) {
-        Optional<String> violation = LongStream.range(0, 2000)
-                .mapToObj(seed -> findFailure(new FaultScenario(seed, memberCount, RestartRuleBypass::new)))
-                .flatMap(Optional::stream)
-                .filter(message -> message.contains("Safety violation"))
-                .findFirst();
-        assertThat(violation).isPresent();
+        assertSomeSeedViolatesSafety(
+                seed -> new FaultScenario(seed, memberCount, RestartRuleBypass::new).runScenario());
+    }
+
+    @Test
+    void staysSafeWhilePartitionsInterruptMemberChanges() {
+        assertAllSeedsPass(seed -> new MembershipScenario(seed, UnaryOperator.identity()).runScenario());
+    }
+
+    @Test
+    void violatesSafetyIfHalfOfVotersCommit() {
+        assertSomeSeedViolatesSafety(seed -> new MembershipScenario(seed, MajorityBypass::new).runScenario());
     }
 
     @Test
@@ -42,9 +45,26 @@ class ConsensusSimulationTest {
                 .isEqualTo(new FaultScenario(1, 5, UnaryOperator.identity()).runScenario());
     }
 
-    private static Optional<String> findFailure(FaultScenario scenario) {
+    private static void assertAllSeedsPass(LongConsumer scenario) {
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .mapToObj(seed -> findFailure(scenario, seed))
+                .flatMap(Optional::stream)
+                .toList();
+        assertThat(failures).isEmpty();
+    }
+
+    private static void assertSomeSeedViolatesSafety(LongConsumer scenario) {
+        Optional<String> violation = LongStream.range(0, 2000)
+                .mapToObj(seed -> findFailure(scenario, seed))
+                .flatMap(Optional::stream)
+                .filter(message -> message.contains("Safety violation"))
+                .findFirst();
+        assertThat(violation).isPresent();
+    }
+
+    private static Optional<String> findFailure(LongConsumer scenario, long seed) {
         try {
-            scenario.runScenario();
+            scenario.accept(seed);
             return Optional.empty();
         } catch (AssertionError failure) {
             return Optional.of(failure.getMessage());

@@ -1,13 +1,7 @@
 package io.cinder.coordinator.consensus;
 
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.coordinator.consensus.SimulatedGroup.Member;
-import io.cinder.protocol.membership.AddCoordinator;
-import io.cinder.protocol.membership.DropCoordinator;
-import io.cinder.protocol.membership.ListCoordinators;
-import io.cinder.protocol.rpc.Empty;
-import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedNetwork;
@@ -51,9 +45,11 @@ final class FaultScenario {
         addFault(
                 4,
                 member -> network.partition(
-                        List.of(member.getAddress(), pickMember().getAddress())));
+                        List.of(member.getAddress(), group.pickMember().getAddress())));
         addFault(
-                6, member -> network.blockLink(member.getAddress(), pickMember().getAddress()));
+                6,
+                member -> network.blockLink(
+                        member.getAddress(), group.pickMember().getAddress()));
         addFault(2, _ -> degradeNetwork());
         addFault(1, member -> member.process.getDisk().setErrorProbability(0.02));
         addFault(
@@ -64,7 +60,7 @@ final class FaultScenario {
         addFault(12, this::damageDisk);
         if (random.nextInt(3) == 0) {
             group.addProcesses(2);
-            addFault(16, this::changeMembership);
+            addFault(16, group::startMemberChange);
         }
     }
 
@@ -72,8 +68,8 @@ final class FaultScenario {
     long runScenario() {
         for (int index = 0; index < FAULT_COUNT; index++) {
             Member member = random.nextInt(3) == 0
-                    ? group.streamLeaders().findFirst().orElseGet(this::pickMember)
-                    : pickMember();
+                    ? group.streamLeaders().findFirst().orElseGet(group::pickMember)
+                    : group.pickMember();
             oldDisks.computeIfAbsent(member.getName(), _ -> new ArrayList<>())
                     .add(member.process.getDisk().takeSnapshot());
             switch (random.nextInt(6)) {
@@ -81,7 +77,7 @@ final class FaultScenario {
                 case 1, 2 -> group.getMembers().forEach(FaultScenario::repairMember);
                 default -> faults.get(random.nextInt(faults.size())).accept(member);
             }
-            runClients(random.nextInt(1 << random.nextInt(7)));
+            group.runClients(random.nextInt(1 << random.nextInt(7)));
         }
         checkProgress();
         return simulation.getTraceHash();
@@ -90,18 +86,6 @@ final class FaultScenario {
     /// Each seed has its own mix of faults.
     private void addFault(int maxWeight, Consumer<Member> fault) {
         faults.addAll(Collections.nCopies(random.nextInt(maxWeight / 4, maxWeight + 1), fault));
-    }
-
-    private void runClients(int roundCount) {
-        for (int round = 0; round < roundCount; round++) {
-            simulation.runFor(Duration.ofMillis(random.nextInt(80)));
-            group.streamLeaders().forEach(leader -> {
-                leader.appendEntry(() -> {});
-                leader.checkRead();
-            });
-        }
-        // The next fault finds messages in flight.
-        simulation.runFor(Duration.ofNanos(random.nextInt(1_000_000)));
     }
 
     private void failAllPower() {
@@ -134,42 +118,13 @@ final class FaultScenario {
                 && member.log.findUnavailableReason().isEmpty();
     }
 
-    private void changeMembership(Member member) {
-        group.streamLeaders()
-                .forEach(leader -> leader.addCallback(leader.sendRequest(new ListCoordinators()), list -> {
-                    long voterCount = list.coordinators().stream()
-                            .filter(status -> status.role() != ListCoordinators.Role.LEARNER)
-                            .count();
-                    Request<Empty> change = voterCount > 3 && isListed(list, member)
-                            ? new DropCoordinator(member.getName())
-                            : new AddCoordinator(member.getName(), member.getAddress());
-                    leader.addCallback(leader.sendRequest(change), _ -> {});
-                }));
-    }
-
     private void checkProgress() {
         network.clearFaults();
         for (Member member : group.getMembers()) {
             repairMember(member);
             member.process.failPowerAfterDiskOperations(Integer.MAX_VALUE);
         }
-        runClients(150);
-        group.commitEntries(3);
-        ListCoordinators.Response list = group.callLeader(new ListCoordinators());
-        for (Member member : group.getMembers()) {
-            assertThat(member.log.getTermination()).as("%s", group).isNotDone();
-            if (isListed(list, member)) {
-                group.waitUntilCaughtUp(member);
-            }
-        }
-    }
-
-    private Member pickMember() {
-        return group.getMembers().get(random.nextInt(group.getMembers().size()));
-    }
-
-    private static boolean isListed(ListCoordinators.Response list, Member member) {
-        return list.coordinators().stream().anyMatch(status -> status.name().equals(member.getName()));
+        group.checkProgress();
     }
 
     private static void repairMember(Member member) {

@@ -10,6 +10,9 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.membership.AddCoordinator;
+import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
@@ -132,6 +135,50 @@ final class SimulatedGroup {
         }
     }
 
+    /// Appends and reads on every member that believes it leads.
+    void runClients(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(80)));
+            streamLeaders().forEach(leader -> {
+                leader.appendEntry(() -> {});
+                leader.checkRead();
+            });
+        }
+        // The next fault finds messages in flight.
+        simulation.runFor(Duration.ofNanos(simulation.getRandom().nextInt(1_000_000)));
+    }
+
+    /// Starts to drop or add `member`, keeping at least 3 voters.
+    void startMemberChange(Member member) {
+        streamLeaders()
+                .forEach(leader -> leader.addCallback(leader.sendRequest(new ListCoordinators()), list -> {
+                    long voterCount = list.coordinators().stream()
+                            .filter(status -> status.role() != ListCoordinators.Role.LEARNER)
+                            .count();
+                    Request<Empty> change = voterCount > 3 && isListed(list, member)
+                            ? new DropCoordinator(member.getName())
+                            : new AddCoordinator(member.getName(), member.getAddress());
+                    leader.addCallback(leader.sendRequest(change), _ -> {});
+                }));
+    }
+
+    /// Requires commits, and that every member catches up.
+    void checkProgress() {
+        runClients(150);
+        commitEntries(3);
+        ListCoordinators.Response list = callLeader(new ListCoordinators());
+        for (Member member : members) {
+            assertThat(member.log.getTermination()).as("%s", this).isNotDone();
+            if (isListed(list, member)) {
+                waitUntilCaughtUp(member);
+            }
+        }
+    }
+
+    Member pickMember() {
+        return members.get(simulation.getRandom().nextInt(members.size()));
+    }
+
     /// Returns the last index that any member has applied.
     long getCommitIndex() {
         return history.isEmpty() ? 0 : history.getLast().appliedIndex();
@@ -140,6 +187,10 @@ final class SimulatedGroup {
     @Override
     public String toString() {
         return simulation + ", " + members;
+    }
+
+    private static boolean isListed(ListCoordinators.Response list, Member member) {
+        return list.coordinators().stream().anyMatch(status -> status.name().equals(member.getName()));
     }
 
     final class Member {
