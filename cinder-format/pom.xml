@@ -12,6 +12,10 @@
   <artifactId>cinder-format</artifactId>
   <description>CSV, JSON and Parquet into column batches.</description>
 
+  <properties>
+    <brotli4j.version>1.24.0</brotli4j.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cinder</groupId>
@@ -29,6 +33,25 @@
       <version>2.0.1</version>
     </dependency>
     <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <!-- brotli4j adds only the library for the build's platform. -->
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-aarch64</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-x86_64</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
@@ -40,7 +63,7 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.0.1.Final</version>
+      <version>1.1.0.Final</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

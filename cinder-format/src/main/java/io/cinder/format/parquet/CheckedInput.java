@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /// Checks the ranges that a file's metadata requests, and keeps failures of the input, which a retry may cure, apart
-/// from the `IOException`s with which Hardwood reports corrupt content.
+/// from the exceptions with which Hardwood reports corrupt content.
 final class CheckedInput implements InputFile {
     /// Common writers target 1 MB per page, but DuckDB writes up to 100 MB.
     static final int MAX_RANGE_BYTES = 128 << 20;

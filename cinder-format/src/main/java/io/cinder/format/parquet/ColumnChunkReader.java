@@ -1,7 +1,9 @@
 package io.cinder.format.parquet;
 
 import com.google.common.primitives.Bytes;
-import dev.hardwood.internal.reader.Page;
+import com.google.common.primitives.Ints;
+import dev.hardwood.internal.reader.batch.BinaryBatchValues;
+import dev.hardwood.internal.reader.decode.PageDecoder;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
@@ -23,17 +25,20 @@ final class ColumnChunkReader {
     }
 
     private final PageStream pages;
+    private final PhysicalValues values;
     private final SourceType sourceType;
     private final Column column;
     private final ValueCaster caster;
     private final IntegerScaling scaling;
     private final StringInterner interner = new StringInterner();
     private byte[] paddedText = new byte[0];
-    private @Nullable Page currentPage;
+    private PageDecoder.@Nullable DecodedPage currentPage;
     private int pageIndex;
 
-    ColumnChunkReader(PageStream pages, SourceType sourceType, Column column, ValueCaster caster) {
+    ColumnChunkReader(
+            PageStream pages, PhysicalValues values, SourceType sourceType, Column column, ValueCaster caster) {
         this.pages = pages;
+        this.values = values;
         this.sourceType = sourceType;
         this.column = column;
         this.caster = caster;
@@ -54,19 +59,22 @@ final class ColumnChunkReader {
                 currentPage = pages.readPage();
                 pageIndex = 0;
             }
-            int count = Math.min(endRow - row, currentPage.size() - pageIndex);
+            int count = Ints.min(endRow - row, currentPage.size() - pageIndex, PhysicalValues.MAX_VALUE_COUNT);
             convertValues(currentPage, count, vector, row, handler);
             pageIndex += count;
             row += count;
         }
     }
 
-    private void convertValues(Page page, int count, ColumnVector vector, int firstRow, RejectionHandler handler) {
+    private void convertValues(
+            PageDecoder.DecodedPage page, int count, ColumnVector vector, int firstRow, RejectionHandler handler) {
+        values.decodeRows(page, pageIndex, count);
+        Object array = values.getArray();
         int[] definitionLevels = page.definitionLevels();
-        for (int index = pageIndex, row = firstRow; row < firstRow + count; index++, row++) {
-            if (definitionLevels == null || definitionLevels[index] != 0) {
-                if (!storeDirectly(page, index, vector, row)) {
-                    castValue(page, index, vector, row, handler);
+        for (int index = 0, row = firstRow; index < count; index++, row++) {
+            if (definitionLevels == null || definitionLevels[pageIndex + index] != 0) {
+                if (!storeDirectly(array, index, vector, row)) {
+                    castValue(index, vector, row, handler);
                 }
             } else if (column.nullable()) {
                 vector.setNull(row);
@@ -77,21 +85,21 @@ final class ColumnChunkReader {
     }
 
     /// Handles the common pairs of types without allocation. Returns false for any other pair or value.
-    private boolean storeDirectly(Page page, int index, ColumnVector vector, int row) {
-        if (page instanceof Page.LongPage longs) {
-            return storeInteger(longs.get(index), vector, row);
+    private boolean storeDirectly(Object array, int index, ColumnVector vector, int row) {
+        if (array instanceof long[] longs) {
+            return storeInteger(longs[index], vector, row);
         }
-        if (page instanceof Page.IntPage ints) {
-            return storeInteger(ints.get(index), vector, row);
+        if (array instanceof int[] ints) {
+            return storeInteger(ints[index], vector, row);
         }
-        if (page instanceof Page.DoublePage doubles && column.type().kind() == TypeKind.DOUBLE) {
-            ((LongVector) vector).getValues()[row] = Values.encodeDouble(doubles.get(index));
+        if (array instanceof double[] doubles && column.type().kind() == TypeKind.DOUBLE) {
+            ((LongVector) vector).getValues()[row] = Values.encodeDouble(doubles[index]);
             return true;
         }
-        return page instanceof Page.ByteArrayPage arrays
+        return array instanceof BinaryBatchValues binary
                 && vector instanceof StringVector strings
                 && sourceType.kind() == SourceType.Kind.TEXT
-                && storeText(arrays.get(index), strings, row);
+                && storeText(binary.buffer(index), binary.start(index), binary.end(index), strings, row);
     }
 
     private boolean storeInteger(long value, ColumnVector vector, int row) {
@@ -102,21 +110,22 @@ final class ColumnChunkReader {
         return true;
     }
 
-    private boolean storeText(byte[] text, StringVector vector, int row) {
-        if (text.length > column.type().precision()) {
+    private boolean storeText(byte[] buffer, int start, int end, StringVector vector, int row) {
+        int length = end - start;
+        if (length > column.type().precision()) {
             return false;
         }
-        paddedText = Bytes.ensureCapacity(paddedText, text.length + InputChunk.PADDING_BYTES, text.length);
-        System.arraycopy(text, 0, paddedText, 0, text.length);
-        int code = interner.internString(paddedText, 0, text.length);
+        paddedText = Bytes.ensureCapacity(paddedText, length + InputChunk.PADDING_BYTES, length);
+        System.arraycopy(buffer, start, paddedText, 0, length);
+        int code = interner.internString(paddedText, 0, length);
         vector.getCodes()[row] = code;
         return code != StringInterner.INVALID_UTF8;
     }
 
-    private void castValue(Page page, int index, ColumnVector vector, int row, RejectionHandler handler) {
+    private void castValue(int index, ColumnVector vector, int row, RejectionHandler handler) {
         Object value = null;
         try {
-            value = sourceType.decodeValue(page, index);
+            value = sourceType.decodeValue(values, index);
             vector.setObject(row, caster.castValue(column.type(), value));
         } catch (InvalidValueException exception) {
             handler.rejectValue(row, column, value, exception.getMessage());

@@ -25,6 +25,7 @@ record IntegerScaling(long minSource, long maxSource, long step, long multiplier
         boolean isLocalTime = source.kind() == SourceType.Kind.LOCAL_TIMESTAMP
                 || (source.kind() == SourceType.Kind.UTC_TIMESTAMP
                         && timeZone.normalized().equals(ZoneOffset.UTC));
+        long minEpochDay = source.calendar() == null ? MIN_EPOCH_DAY : LegacyCalendar.FIRST_COMMON_DATE.toEpochDay();
         return switch (target.kind()) {
             case TINYINT, SMALLINT, INT, BIGINT ->
                 isNumber ? ofNumber(source, target, ValueCaster.getMaxInteger(target)) : NONE;
@@ -33,16 +34,14 @@ record IntegerScaling(long minSource, long maxSource, long step, long multiplier
                         ? ofNumber(source, target, LongMath.pow(10, target.precision()) - 1)
                         : NONE;
             case DATE ->
-                source.kind() == SourceType.Kind.DATE
-                        ? new IntegerScaling(MIN_EPOCH_DAY, MAX_EPOCH_DAY, 1, 1, 1)
-                        : NONE;
+                source.kind() == SourceType.Kind.DATE ? new IntegerScaling(minEpochDay, MAX_EPOCH_DAY, 1, 1, 1) : NONE;
             case DATETIME ->
                 isLocalTime
                         ? ofRange(
                                 source,
                                 target,
                                 DataType.MAX_DATETIME_SCALE,
-                                MIN_EPOCH_DAY * Values.MICROS_PER_DAY,
+                                minEpochDay * Values.MICROS_PER_DAY,
                                 MAX_EPOCH_DAY * Values.MICROS_PER_DAY)
                         : NONE;
             case BOOLEAN, FLOAT, DOUBLE, CHAR, VARCHAR, STRING -> NONE;

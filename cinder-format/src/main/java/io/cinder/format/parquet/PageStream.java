@@ -1,32 +1,54 @@
 package io.cinder.format.parquet;
 
+import dev.hardwood.internal.DecodeExecutor;
+import dev.hardwood.internal.compression.CodecExpansion;
+import dev.hardwood.internal.compression.Decompressor;
 import dev.hardwood.internal.compression.DecompressorFactory;
+import dev.hardwood.internal.compression.UncompressedDecompressor;
 import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.reader.Dictionary;
-import dev.hardwood.internal.reader.Page;
-import dev.hardwood.internal.reader.PageDecoder;
+import dev.hardwood.internal.reader.batch.Dictionary;
+import dev.hardwood.internal.reader.decode.DataPage;
+import dev.hardwood.internal.reader.decode.PageDecoder;
+import dev.hardwood.internal.reader.memory.WorkingSet;
+import dev.hardwood.internal.schema.FixedWidthValidator;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.internal.thrift.ThriftTruncatedException;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.PageType;
 import dev.hardwood.schema.ColumnSchema;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /// Decodes the pages of one column chunk in order, holding one window of its bytes. Not thread-safe.
+///
+/// Every buffer of the decoder belongs to this stream. So even if the library read beyond a malformed page, it could
+/// not reach the bytes of another file.
 final class PageStream {
     /// Bounds the arrays for one page, which run-length encoding can make far larger than its bytes.
     private static final int MAX_PAGE_VALUE_COUNT = 1 << 24;
+
+    private static final DecompressorFactory NO_DECOMPRESSION = new DecompressorFactory(null) {
+        @Override
+        public Decompressor getDecompressor(CompressionCodec codec) {
+            return new UncompressedDecompressor();
+        }
+    };
 
     private final CheckedInput input;
     private final ColumnSchema schema;
     private final ColumnMetaData metadata;
     /// Without a libdeflate pool, gzip pages use the JDK and nothing needs closing.
     private final DecompressorFactory decompressors = new DecompressorFactory(null);
-    private final PageDecoder decoder;
+    /// Has no threads, and only supplies one set of buffers.
+    private final DecodeExecutor bufferSource = new DecodeExecutor(null, 1);
+    private final PageDecoder.LevelScratch scratch = new PageDecoder.LevelScratch();
+    private final WorkingSet.Column workingSet;
+    private final boolean hasPaddedPages;
     private final int windowBytes;
     private final long endOffset;
     /// The file offset of the next page, and of the window's position.
@@ -34,18 +56,21 @@ final class PageStream {
     private ByteBuffer window = ByteBuffer.allocate(0);
     private @Nullable Dictionary dictionary;
 
-    PageStream(CheckedInput input, ColumnSchema schema, ColumnChunk chunk, int windowBytes) {
+    PageStream(
+            CheckedInput input, ColumnSchema schema, ColumnChunk chunk, int windowBytes, @Nullable String writerName) {
+        FixedWidthValidator.validate(input.name(), schema);
         this.input = input;
         this.schema = schema;
         this.windowBytes = windowBytes;
         metadata = chunk.metaData();
-        decoder = new PageDecoder(metadata, schema, decompressors);
+        workingSet = WorkingSet.standalone(schema);
+        hasPaddedPages = FastparquetPages.matchesWriter(writerName);
         offset = chunk.chunkStartOffset();
         endOffset = offset + metadata.totalCompressedSize();
     }
 
-    /// Returns the next data page that has values.
-    Page readPage() throws IOException {
+    /// Returns the next data page that has values. It is valid until the next call.
+    PageDecoder.DecodedPage readPage() throws IOException {
         while (true) {
             SizedHeader sizedHeader = peekHeader();
             PageHeader header = sizedHeader.header();
@@ -53,13 +78,25 @@ final class PageStream {
             int valueCount = getValueCount(header);
             CheckedInput.checkLimit("a page size", header.uncompressedPageSize(), CheckedInput.MAX_RANGE_BYTES);
             CheckedInput.checkLimit("a page with a value count", valueCount, MAX_PAGE_VALUE_COUNT);
-            ByteBuffer page = consumeBytes(Math.addExact(headerBytes, header.compressedPageSize()));
-            if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
-                dictionary = decodeDictionary(header, page.slice(headerBytes, header.compressedPageSize()));
+            var page = new DataPage(
+                    header, headerBytes, consumeBytes(Math.addExact(headerBytes, header.compressedPageSize())));
+            if (header.type() == PageType.DICTIONARY_PAGE) {
+                byte[] bytes = decompressBody(page);
+                dictionary = Dictionary.parse(bytes, bytes.length, valueCount, schema.type(), schema.typeLength());
             } else if (valueCount > 0) {
-                return decoder.decodePage(page, dictionary);
+                return hasPaddedPages && header.type() == PageType.DATA_PAGE
+                        ? decodePage(
+                                FastparquetPages.removePadding(header.dataPageHeader(), decompressBody(page), schema),
+                                NO_DECOMPRESSION)
+                        : decodePage(page, decompressors);
             }
         }
+    }
+
+    private PageDecoder.DecodedPage decodePage(DataPage page, DecompressorFactory factory) {
+        var decoder = new PageDecoder(metadata, schema, factory, /* fixedListFastPathEnabled= */ false, workingSet);
+        return bufferSource.decodeInPlace(
+                buffers -> decoder.decode(page, dictionary, scratch, buffers, /* outlivesTask= */ true));
     }
 
     private static int getValueCount(PageHeader header) {
@@ -67,7 +104,7 @@ final class PageStream {
             case DATA_PAGE -> header.dataPageHeader().numValues();
             case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
             case DICTIONARY_PAGE -> header.dictionaryPageHeader().numValues();
-            case INDEX_PAGE -> 0;
+            case INDEX_PAGE, UNKNOWN -> 0;
         };
     }
 
@@ -78,7 +115,7 @@ final class PageStream {
             ThriftCompactReader reader = new ThriftCompactReader(window.slice());
             try {
                 return new SizedHeader(PageHeaderReader.read(reader), reader.getBytesRead());
-            } catch (EOFException _) {
+            } catch (ThriftTruncatedException _) {
                 fillWindow(window.remaining() + 1);
             }
         }
@@ -109,16 +146,21 @@ final class PageStream {
         }
     }
 
-    private Dictionary decodeDictionary(PageHeader header, ByteBuffer body) throws IOException {
+    private byte[] decompressBody(DataPage page) throws IOException {
+        PageHeader header = page.header();
         if (header.crc() != null) {
             CRC32 checksum = new CRC32();
-            checksum.update(body.duplicate());
+            checksum.update(page.body());
             if ((int) checksum.getValue() != header.crc()) {
-                throw new IOException("the dictionary of column " + schema.name() + " has a wrong checksum");
+                throw new IOException("a page of column " + schema.name() + " has a wrong checksum");
             }
         }
-        byte[] bytes = decompressors.getDecompressor(metadata.codec()).decompress(body, header.uncompressedPageSize());
-        return Dictionary.parse(bytes, getValueCount(header), schema.type(), schema.typeLength());
+        int length = header.uncompressedPageSize();
+        CodecExpansion.requireWithinExpansion(
+                "uncompressed_page_size", metadata.codec(), header.compressedPageSize(), length);
+        Decompressor decompressor = decompressors.getDecompressor(metadata.codec());
+        return bufferSource.decodeInPlace(
+                buffers -> decompressor.decompress(page.body(), length, new byte[length], buffers));
     }
 
     private record SizedHeader(PageHeader header, int sizeBytes) {}

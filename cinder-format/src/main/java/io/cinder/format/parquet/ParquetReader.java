@@ -1,9 +1,11 @@
 package io.cinder.format.parquet;
 
-import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.internal.reader.footer.ParquetMetadataReader;
+import dev.hardwood.internal.schema.LeafAnnotation;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
@@ -17,6 +19,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /// A Parquet file's footer, matched by name to the columns of a plan. Immutable; row groups can be read in parallel if
 /// the input is thread-safe. It holds no resources.
@@ -24,19 +29,29 @@ public final class ParquetReader {
     /// The read-ahead of all columns together. It keeps ranged reads from an object store large.
     private static final int TOTAL_WINDOW_BYTES = 16 << 20;
 
+    /// The field keeps the logger, and with it its level, from being collected.
+    private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+    static {
+        // Hardwood warns about harmless metadata once per column chunk, so one file could flood the log.
+        LIBRARY_LOG.setLevel(Level.SEVERE);
+    }
+
     private record SourceColumn(int columnIndex, ColumnSchema schema, SourceType type) {}
 
     private final InputPlan plan;
     private final CheckedInput input;
     private final List<RowGroup> rowGroups;
     private final List<SourceColumn> sourceColumns;
+    private final @Nullable String writerName;
 
     private ParquetReader(InputPlan plan, CheckedInput input) throws IOException {
         this.plan = plan;
         this.input = input;
         FileMetaData metadata = ParquetMetadataReader.readMetadata(input);
         rowGroups = metadata.rowGroups();
-        sourceColumns = matchColumns(plan, FileSchema.fromSchemaElements(metadata.schema()));
+        sourceColumns = matchColumns(plan, metadata);
+        writerName = metadata.createdBy();
     }
 
     /// Reads the footer.
@@ -58,9 +73,13 @@ public final class ParquetReader {
                     input,
                     source.schema(),
                     getColumnChunk(group, source.schema()),
-                    TOTAL_WINDOW_BYTES / sourceColumns.size());
+                    TOTAL_WINDOW_BYTES / sourceColumns.size(),
+                    writerName);
             Column column = plan.getColumns().get(source.columnIndex());
-            readers.put(source.columnIndex(), new ColumnChunkReader(pages, source.type(), column, plan.getCaster()));
+            readers.put(
+                    source.columnIndex(),
+                    new ColumnChunkReader(
+                            pages, new PhysicalValues(source.schema()), source.type(), column, plan.getCaster()));
         }
         return new RowGroupReader(plan.getColumns(), readers, group.numRows());
     }
@@ -76,7 +95,8 @@ public final class ParquetReader {
                                 .formatted(schema.name(), group.numRows())));
     }
 
-    private static List<SourceColumn> matchColumns(InputPlan plan, FileSchema schema) {
+    private static List<SourceColumn> matchColumns(InputPlan plan, FileMetaData metadata) {
+        FileSchema schema = ParquetMetadataReader.schemaOf(metadata);
         List<SchemaNode> fields =
                 selectFields(schema.getRootNode().children(), plan.getOptions().fieldNames());
         List<String> names = fields.stream().map(SchemaNode::name).toList();
@@ -92,15 +112,28 @@ public final class ParquetReader {
         }
         mapping.checkRequiredColumns(
                 plan.getColumns(), ErrorCode.MALFORMED_INPUT, "The Parquet file or the columns option");
+        List<SchemaElement> leafElements =
+                metadata.schema().stream().filter(SchemaElement::isPrimitive).toList();
         List<SourceColumn> sourceColumns = new ArrayList<>();
         for (int index = 0; index < plan.getColumns().size(); index++) {
             int field = mapping.fieldByColumn()[index];
             if (field != FieldMapping.ABSENT) {
                 ColumnSchema leaf = getFlatColumn(schema, fields.get(field));
-                sourceColumns.add(new SourceColumn(index, leaf, SourceType.of(leaf)));
+                checkAnnotation(leafElements.get(leaf.columnIndex()));
+                sourceColumns.add(new SourceColumn(index, leaf, SourceType.of(leaf, metadata.keyValueMetadata())));
             }
         }
         return sourceColumns;
+    }
+
+    /// Hardwood drops an annotation that does not fit its physical type, so a decimal would load without its scale.
+    private static void checkAnnotation(SchemaElement leaf) {
+        String fault = LeafAnnotation.dropFault(leaf);
+        if (fault != null) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "Parquet column %s has an invalid type: %s".formatted(leaf.name(), fault));
+        }
     }
 
     /// Returns the fields that the `columns` option names, or all if it names none.

@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.math.LongMath;
-import dev.hardwood.internal.reader.Page;
+import dev.hardwood.internal.reader.batch.BinaryBatchValues;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -20,12 +21,15 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /// The meaning of a Parquet column's physical values.
 ///
 /// @param scale the number of fractional digits of a decimal, or of the seconds in a time or timestamp
-record SourceType(Kind kind, int scale) {
+/// @param calendar null unless dates or timestamps need rebasing
+record SourceType(Kind kind, int scale, @Nullable LegacyCalendar calendar) {
     private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
     /// The scale of the widest decimal of common writers (256 bits). It bounds the text of a value.
     private static final int MAX_SCALE = 76;
@@ -45,7 +49,12 @@ record SourceType(Kind kind, int scale) {
         UUID
     }
 
-    static SourceType of(ColumnSchema schema) {
+    private SourceType(Kind kind, int scale) {
+        this(kind, scale, null);
+    }
+
+    /// @param fileProperties the key-value metadata of the footer
+    static SourceType of(ColumnSchema schema, Map<String, String> fileProperties) {
         SourceType type = switch (schema.logicalType()) {
             case null -> ofPhysicalType(schema);
             case LogicalType.NullType _, LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
@@ -56,7 +65,8 @@ record SourceType(Kind kind, int scale) {
             case LogicalType.Float16Type _ -> new SourceType(Kind.FLOATING_POINT, 0);
             case LogicalType.DateType _ -> new SourceType(Kind.DATE, 0);
             case LogicalType.TimeType time -> new SourceType(Kind.TIME, getScale(time.unit()));
-            case LogicalType.TimestampType timestamp ->
+            case LogicalType.TimestampType timestamp
+            when schema.type() == PhysicalType.INT64 ->
                 new SourceType(
                         timestamp.isAdjustedToUTC() ? Kind.UTC_TIMESTAMP : Kind.LOCAL_TIMESTAMP,
                         getScale(timestamp.unit()));
@@ -67,20 +77,25 @@ record SourceType(Kind kind, int scale) {
                         "Parquet column %s has the unsupported type %s".formatted(schema.name(), schema.logicalType()));
         };
         CheckedInput.checkLimit("a decimal scale", type.scale, MAX_SCALE);
-        return type;
+        return new SourceType(
+                type.kind, type.scale, LegacyCalendar.findCalendar(fileProperties, type.kind, schema.type()));
     }
 
     /// Returns a value that is not NULL as an object for [ValueCaster#castValue].
-    Object decodeValue(Page page, int index) throws InvalidValueException {
-        return switch (page) {
-            case Page.BooleanPage booleans -> booleans.get(index);
-            case Page.FloatPage floats -> floats.get(index);
-            case Page.DoublePage doubles -> doubles.get(index);
-            case Page.IntPage ints ->
-                decodeLong(kind == Kind.UNSIGNED_INTEGER ? Integer.toUnsignedLong(ints.get(index)) : ints.get(index));
-            case Page.LongPage longs -> decodeLong(longs.get(index));
-            case Page.ByteArrayPage arrays -> decodeBytes(arrays.get(index));
+    Object decodeValue(PhysicalValues values, int index) throws InvalidValueException {
+        Object value = switch (values.getArray()) {
+            case boolean[] booleans -> booleans[index];
+            case float[] floats -> floats[index];
+            case double[] doubles -> doubles[index];
+            case int[] ints ->
+                decodeLong(kind == Kind.UNSIGNED_INTEGER ? Integer.toUnsignedLong(ints[index]) : ints[index]);
+            case long[] longs -> decodeLong(longs[index]);
+            case Object binary -> decodeBytes(((BinaryBatchValues) binary).byteArrayAt(index));
         };
+        if (calendar == null) {
+            return value;
+        }
+        return value instanceof LocalDate date ? calendar.rebaseDate(date) : calendar.rebaseInstant((Instant) value);
     }
 
     private Object decodeLong(long value) {

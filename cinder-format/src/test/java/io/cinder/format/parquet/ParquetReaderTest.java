@@ -8,21 +8,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.internal.reader.footer.ParquetMetadataReader;
 import dev.hardwood.schema.FileSchema;
-import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
-import io.cinder.format.InputDialect;
-import io.cinder.format.InputOptions;
-import io.cinder.format.InputPlan;
-import io.cinder.format.ParseResult;
 import io.cinder.format.ParsedInput;
 import io.cinder.format.RejectedRow;
 import io.cinder.format.TestData;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -30,37 +24,24 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetReaderTest {
     @TempDir
     private Path directory;
 
     private final List<RejectedRow> rejectedRows = new ArrayList<>();
-
-    private record MemoryInput(byte[] bytes) implements RandomAccessInput {
-        @Override
-        public long getSizeBytes() {
-            return bytes.length;
-        }
-
-        @Override
-        public void readFully(long position, ByteBuffer target) {
-            target.put(bytes, (int) position, target.remaining());
-        }
-    }
 
     @Test
     void readsTheFilesOfParquetTestingWithExpectedJson() throws IOException {
@@ -177,6 +158,18 @@ class ParquetReaderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "brotli"})
+    void readsEveryCodec(String codec) throws Exception {
+        byte[] file = writeFile(
+                "SELECT range AS c0, 'a' || nullif(range % 5, 0) AS c1, 'b' || range AS c2 FROM range(1000)", codec);
+        assertThat(readRows(file, ParsedInput.createColumns(DataType.INT, DataType.STRING, DataType.STRING), Map.of()))
+                .isEqualTo(LongStream.range(0, 1000)
+                        .mapToObj(value ->
+                                Arrays.<Object>asList(value, value % 5 == 0 ? null : "a" + value % 5, "b" + value))
+                        .toList());
+    }
+
     private String convertValue(String expression, DataType type) throws Exception {
         List<List<Object>> rows =
                 readRows(writeFile("SELECT " + expression + " AS c0"), ParsedInput.createColumns(type), Map.of());
@@ -186,38 +179,24 @@ class ParquetReaderTest {
     }
 
     private byte[] writeFile(String query) throws SQLException, IOException {
+        return writeFile(query, "snappy");
+    }
+
+    private byte[] writeFile(String query, String codec) throws SQLException, IOException {
         Properties properties = new Properties();
         properties.setProperty("autoinstall_known_extensions", "false");
         properties.setProperty("autoload_known_extensions", "false");
         Path file = directory.resolve("rows.parquet");
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
                 Statement statement = connection.createStatement()) {
-            statement.execute("COPY (%s) TO '%s' (FORMAT parquet)".formatted(query, file));
+            statement.execute("COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION %s)".formatted(query, file, codec));
         }
         return Files.readAllBytes(file);
     }
 
     private List<List<Object>> readRows(byte[] file, List<Column> columns, Map<String, String> otherOptions)
             throws IOException {
-        Map<String, String> options = new HashMap<>(otherOptions);
-        options.put("format", "parquet");
-        InputPlan plan = InputPlan.create(InputOptions.parse(options, InputDialect.NATIVE), columns, ZoneOffset.UTC);
-        ParquetReader reader = ParquetReader.open(plan, new MemoryInput(file));
-        ColumnBatch batch = plan.createBatch();
-        List<List<Object>> rows = new ArrayList<>();
-        long lineCount = 0;
-        for (int index = 0; index < reader.getRowGroupCount(); index++) {
-            RowGroupReader rowGroup = reader.openRowGroup(index);
-            while (rowGroup.hasRemaining()) {
-                ParseResult result = rowGroup.readBatch(batch);
-                IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
-                for (RejectedRow row : result.rejectedRows()) {
-                    rejectedRows.add(row.addLineOffset(lineCount));
-                }
-                lineCount += result.lineCount();
-            }
-        }
-        return rows;
+        return new MemoryInput(file).readRows(columns, otherOptions, rejectedRows);
     }
 
     private static List<Column> inferColumns(byte[] file) throws IOException {
@@ -225,7 +204,8 @@ class ParquetReaderTest {
                 ParquetMetadataReader.readMetadata(new CheckedInput(new MemoryInput(file)))
                         .schema());
         return schema.getColumns().stream()
-                .map(column -> new Column(column.columnIndex(), column.name(), inferType(SourceType.of(column)), true))
+                .map(column -> new Column(
+                        column.columnIndex(), column.name(), inferType(SourceType.of(column, Map.of())), true))
                 .toList();
     }
 

@@ -1,0 +1,54 @@
+package io.cinder.format.parquet;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.Column;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
+import io.cinder.format.InputPlan;
+import io.cinder.format.ParseResult;
+import io.cinder.format.RejectedRow;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/// A Parquet file in memory.
+record MemoryInput(byte[] bytes) implements RandomAccessInput {
+    @Override
+    public long getSizeBytes() {
+        return bytes.length;
+    }
+
+    @Override
+    public void readFully(long position, ByteBuffer target) {
+        target.put(bytes, (int) position, target.remaining());
+    }
+
+    /// Returns the valid rows, and adds the others to `rejectedRows`.
+    List<List<Object>> readRows(List<Column> columns, Map<String, String> otherOptions, List<RejectedRow> rejectedRows)
+            throws IOException {
+        Map<String, String> options = new HashMap<>(otherOptions);
+        options.put("format", "parquet");
+        InputPlan plan = InputPlan.create(InputOptions.parse(options, InputDialect.NATIVE), columns, ZoneOffset.UTC);
+        ParquetReader reader = ParquetReader.open(plan, this);
+        ColumnBatch batch = plan.createBatch();
+        List<List<Object>> rows = new ArrayList<>();
+        long lineCount = 0;
+        for (int index = 0; index < reader.getRowGroupCount(); index++) {
+            RowGroupReader rowGroup = reader.openRowGroup(index);
+            while (rowGroup.hasRemaining()) {
+                ParseResult result = rowGroup.readBatch(batch);
+                IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
+                for (RejectedRow row : result.rejectedRows()) {
+                    rejectedRows.add(row.addLineOffset(lineCount));
+                }
+                lineCount += result.lineCount();
+            }
+        }
+        return rows;
+    }
+}
