@@ -80,6 +80,18 @@ public final class Values {
         };
     }
 
+    /// Returns the text that a conversion to a string type gives. As in MySQL, the DOUBLE 42 becomes `42`, and only
+    /// very large and very small numbers have an exponent.
+    public static String convertToText(Object value) {
+        if (value instanceof Double || value instanceof Float) {
+            double magnitude = Math.abs(((Number) value).doubleValue());
+            if (magnitude == 0 || (magnitude >= 1e-7 && magnitude < 1e21)) {
+                return new BigDecimal(value.toString()).stripTrailingZeros().toPlainString();
+            }
+        }
+        return formatValue(value);
+    }
+
     /// The inverse of [#formatValue]. It does not validate, so it is not for users' input.
     public static Object parseValue(DataType type, String text) {
         return switch (type.kind()) {

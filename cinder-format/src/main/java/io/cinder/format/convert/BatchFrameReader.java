@@ -182,7 +182,7 @@ public final class BatchFrameReader {
 
     private Object castValue(Object value, DataType type) throws InvalidValueException {
         return plan.getCaster()
-                .castValue(type, value instanceof Boolean flag ? (flag ? "1" : "0") : Values.formatValue(value));
+                .castValue(type, value instanceof Boolean flag ? (flag ? "1" : "0") : Values.convertToText(value));
     }
 
     private void rejectRow(int row, Column column, @Nullable Object value, String cause) {

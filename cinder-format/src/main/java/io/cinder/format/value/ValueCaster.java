@@ -90,7 +90,7 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
     }
 
     /// A floating-point integer converts exactly. Any other float means its shortest decimal, such as 19.99.
-    private BigDecimal convertToBigDecimal(Object value) throws InvalidValueException {
+    public BigDecimal convertToBigDecimal(Object value) throws InvalidValueException {
         return switch (value) {
             case BigDecimal decimal -> decimal;
             case Long integer -> BigDecimal.valueOf(integer);
@@ -151,13 +151,13 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
     }
 
     private static String castToString(DataType type, Object value) throws InvalidValueException {
-        String text = Values.formatValue(value);
+        String text = Values.convertToText(value);
         checkStringLength(type, Utf8.encodedLength(text));
         return text;
     }
 
     private static String formatTrimmed(Object value) {
-        return CharMatcher.whitespace().trimFrom(Values.formatValue(value));
+        return CharMatcher.whitespace().trimFrom(Values.convertToText(value));
     }
 
     private static InvalidValueException createRangeError(DataType type) {

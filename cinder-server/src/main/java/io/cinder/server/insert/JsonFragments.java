@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.AbstractIterator;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.sql.statement.InsertStatement;
 import java.io.ByteArrayOutputStream;
@@ -57,9 +58,19 @@ final class JsonFragments extends AbstractIterator<ByteBuffer> {
                 case null -> json.writeNullField(name);
                 case InsertStatement.ColumnDefault _ -> {}
                 case Boolean flag -> json.writeStringField(name, flag ? "1" : "0");
-                default -> json.writeStringField(name, Values.formatValue(value));
+                default ->
+                    json.writeStringField(
+                            name, formatValue(value, columns.get(index).type()));
             }
         }
         json.writeEndObject();
+    }
+
+    /// A numeric column reads `42.0` as 42, so it keeps the spelling that stored fingerprints cover.
+    private static String formatValue(Object value, DataType type) {
+        return switch (type.kind()) {
+            case TINYINT, SMALLINT, INT, BIGINT, FLOAT, DOUBLE, DECIMAL -> Values.formatValue(value);
+            default -> Values.convertToText(value);
+        };
     }
 }
