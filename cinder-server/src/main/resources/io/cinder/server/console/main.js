@@ -9,7 +9,10 @@ import { refreshRates } from './rates.js';
 const REFRESH_INTERVAL_MILLIS = 2000;
 const databaseSelect = getElement('database');
 
-/** Ignores a submission while the previous one runs, so that a double click cannot run an INSERT twice. */
+/** The last statement that made a change, with its result, until the user edits the text. */
+let completedWrite = null;
+
+/** Ignores a submission while the previous one runs. */
 function handleForm(formId, resultId, createContent) {
   let running = false;
   getElement(formId).addEventListener('submit', async (event) => {
@@ -47,18 +50,30 @@ async function refreshPage() {
 /** Replaces the options only when they differ, because that closes an open list. */
 async function refreshDatabases() {
   const names = (await executeSql('', "SHOW DATABASES WHERE `Database` != 'information_schema'")).rows.flat();
+  const selectedName = databaseSelect.value;
+  // A dropped database stays selected, because the next statement would otherwise run in another one.
+  if (selectedName && !names.includes(selectedName)) {
+    names.push(selectedName);
+  }
   if (names.join() !== [...databaseSelect.options].map((option) => option.value).join()) {
-    const selectedName = databaseSelect.value;
     databaseSelect.replaceChildren(...names.map((name) => new Option(name, name, false, name === selectedName)));
   }
 }
 
+/** Does not repeat a change, because an INSERT can finish between the two clicks of a double click. */
 async function runStatement() {
+  const database = databaseSelect.value;
+  const sql = getElement('sql').value;
+  if (completedWrite?.database === database && completedWrite.sql === sql) {
+    return [completedWrite.note, createNote('This statement has already run. Edit it to run it again.')];
+  }
   const startMillis = performance.now();
-  const { columns, rows, affectedRows, message } = await executeSql(databaseSelect.value, getElement('sql').value);
+  const { columns, rows, affectedRows, message } = await executeSql(database, sql);
   const duration = `${formatNumber(performance.now() - startMillis)} ms`;
   if (columns.length === 0) {
-    return [createNote(`${formatNumber(affectedRows)} rows affected in ${duration}. ${message ?? ''}`)];
+    const note = createNote(`${formatNumber(affectedRows)} rows affected in ${duration}. ${message ?? ''}`);
+    completedWrite = { database, sql, note };
+    return [note];
   }
   const limitNote = rows.length === MAX_ROW_COUNT ? ', the most that the console shows' : '';
   return [
@@ -70,6 +85,9 @@ async function runStatement() {
 handleForm('login-form', 'login-error', signIn);
 handleForm('label-form', 'label-result', () => describeLabel(databaseSelect.value, getElement('label').value.trim()));
 handleForm('sql-form', 'sql-result', runStatement);
+getElement('sql').addEventListener('input', () => {
+  completedWrite = null;
+});
 getElement('sql').addEventListener('keydown', (event) => {
   if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
     getElement('sql-form').requestSubmit();

@@ -85,6 +85,16 @@ class ConsoleTest {
         waitForText("sql-result", "9007199254740993 " + MARKUP);
 
         assertThat(browser.findElements(By.tagName("marquee"))).isEmpty();
+
+        submitText("sql", "INSERT INTO notes VALUES (7, 'once')");
+        WebElement runButton = browser.findElement(By.cssSelector("#sql-form button"));
+        runButton.click();
+        waitForText("sql-result", "1 rows affected");
+        runButton.click();
+        waitForText("sql-result", "has already run");
+        assertThat(cluster.queryRows(database, "SELECT note FROM notes WHERE id = 7"))
+                .containsExactly("once");
+
         assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
                 .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
                 .allMatch(entry -> entry.getMessage().contains("the server responded with a status"));
