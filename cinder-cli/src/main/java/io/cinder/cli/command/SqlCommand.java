@@ -93,10 +93,13 @@ public final class SqlCommand extends BaseCommand {
     }
 
     private void runStatement(CinderClient client, String sql) {
-        format.printResult(client.executeStatement(database, sql), getOutput());
         Matcher use = USE_STATEMENT.matcher(sql);
         if (use.matches()) {
+            // Fails unless the database exists and the user has a privilege in it.
+            client.executeStatement(use.group(1), "SHOW TABLES LIMIT 0");
             database = use.group(1);
+        } else {
+            format.printResult(client.executeStatement(database, sql), getOutput());
         }
     }
 }

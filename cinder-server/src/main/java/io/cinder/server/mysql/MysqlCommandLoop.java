@@ -2,17 +2,22 @@ package io.cinder.server.mysql;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.query.ResultColumn;
 import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.sql.Session;
 import io.cinder.server.sql.SessionVariables;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.server.sql.StatementService;
+import io.cinder.sql.planner.NormalizedQuery;
 import io.cinder.sql.statement.SqlText;
 import io.cinder.sql.statement.StatementTemplate;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /// The command phase of an authenticated connection, on that connection's thread.
 final class MysqlCommandLoop {
@@ -27,7 +32,10 @@ final class MysqlCommandLoop {
     private static final int COM_STMT_SEND_LONG_DATA = 0x18;
     private static final int COM_STMT_CLOSE = 0x19;
     private static final int COM_STMT_RESET = 0x1A;
+    private static final int COM_STMT_FETCH = 0x1C;
     private static final int COM_RESET_CONNECTION = 0x1F;
+    private static final int CURSOR_TYPE_READ_ONLY = 1;
+    private static final Duration CURSOR_EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
     private final PacketChannel channel;
     private final ResponseWriter responses;
@@ -35,19 +43,24 @@ final class MysqlCommandLoop {
     private final Session session;
     private final StatementBudget requestBudget;
     private final PreparedStatements preparedStatements;
+    private final ClientCharacterSet characterSet;
+    private final OpenCursors cursors;
 
     MysqlCommandLoop(
             PacketChannel channel,
             StatementService statements,
             Session session,
             StatementBudget requestBudget,
-            PreparedStatements preparedStatements) {
+            PreparedStatements preparedStatements,
+            ClientCharacterSet characterSet) {
         this.channel = channel;
         this.responses = new ResponseWriter(channel, session.getVariables()::isAutocommit);
         this.statements = statements;
         this.session = session;
         this.requestBudget = requestBudget;
         this.preparedStatements = preparedStatements;
+        this.characterSet = characterSet;
+        this.cursors = new OpenCursors(session, responses);
     }
 
     /// Confirms the login, then serves commands until the client quits.
@@ -57,24 +70,63 @@ final class MysqlCommandLoop {
         } else {
             useDatabase(initialDatabaseName);
         }
+        try {
+            do {
+                channel.flush();
+                awaitCommand();
+            } while (serveCommand());
+        } finally {
+            cursors.closeAllCursors();
+        }
+    }
+
+    /// An idle client must not keep the resources of a query beyond the query's timeout.
+    private void awaitCommand() throws IOException {
         SessionVariables variables = session.getVariables();
-        while (true) {
-            channel.flush();
-            channel.setTimeouts(variables.getIdleTimeout(), variables.getWriteTimeout());
-            try (StatementBudget.Reservation reservation = requestBudget.openReservation()) {
-                ByteBuf request = channel.readPacket(SessionVariables.MAX_STATEMENT_BYTES, reservation::setSizeBytes);
-                int command = request.readUnsignedByte();
-                if (command == COM_QUIT) {
-                    return;
-                }
-                executeCommand(command, request);
-            } catch (CinderException error) {
-                // The user was dropped, or its password changed.
-                if (error.getCode() == ErrorCode.AUTHENTICATION_FAILED) {
-                    throw error;
-                }
-                responses.writeError(error);
+        boolean hasPacket = false;
+        while (!hasPacket && !cursors.isEmpty()) {
+            channel.setTimeouts(CURSOR_EXPIRY_INTERVAL, variables.getWriteTimeout());
+            hasPacket = channel.awaitPacket();
+            cursors.closeExpiredCursors();
+        }
+        channel.setTimeouts(variables.getIdleTimeout(), variables.getWriteTimeout());
+    }
+
+    /// Returns false if the client quits.
+    private boolean serveCommand() throws IOException {
+        try (StatementBudget.Reservation reservation = requestBudget.openReservation()) {
+            ByteBuf request;
+            try {
+                request = channel.readPacket(SessionVariables.MAX_STATEMENT_BYTES, reservation::setSizeBytes);
+            } catch (CinderException refusal) {
+                refuseCommand(channel.getSkippedPrefix(), refusal);
+                return true;
             }
+            int command = request.readUnsignedByte();
+            if (command == COM_QUIT) {
+                return false;
+            }
+            executeCommand(command, request);
+        } catch (CinderException error) {
+            // The user was dropped, or its password changed.
+            if (error.getCode() == ErrorCode.AUTHENTICATION_FAILED) {
+                throw error;
+            }
+            responses.writeError(error);
+        }
+        return true;
+    }
+
+    private void refuseCommand(ByteBuf prefix, CinderException refusal) throws IOException {
+        switch (prefix.readUnsignedByte()) {
+            // The client reads no response to this command.
+            case COM_STMT_SEND_LONG_DATA -> preparedStatements.discardLongData(prefix.readIntLE(), refusal);
+            case COM_STMT_EXECUTE -> {
+                // A retry sends its long data again.
+                preparedStatements.discardLongData(prefix.readIntLE(), null);
+                responses.writeError(refusal);
+            }
+            default -> responses.writeError(refusal);
         }
     }
 
@@ -85,18 +137,23 @@ final class MysqlCommandLoop {
             case COM_FIELD_LIST -> listFields(Payload.readTerminatedString(request));
             case COM_PROCESS_KILL -> executeSql("KILL " + request.readUnsignedIntLE(), RowFormat.TEXT);
             case COM_PING -> responses.writeOk();
-            case COM_STMT_PREPARE -> {
-                var template = new StatementTemplate(Payload.readRemainingString(request));
-                responses.writePrepareResponse(preparedStatements.addStatement(template), template.getParameterCount());
-            }
-            case COM_STMT_EXECUTE -> executeSql(preparedStatements.bindStatement(request), RowFormat.BINARY);
+            case COM_STMT_PREPARE -> prepareStatement(new StatementTemplate(Payload.readRemainingString(request)));
+            case COM_STMT_EXECUTE -> executePreparedStatement(request);
+            case COM_STMT_FETCH -> cursors.fetchRows(request.readIntLE(), request.readUnsignedIntLE());
             case COM_STMT_SEND_LONG_DATA -> preparedStatements.appendLongData(request);
-            case COM_STMT_CLOSE -> preparedStatements.closeStatement(request.readIntLE());
+            case COM_STMT_CLOSE -> {
+                int statementId = request.readIntLE();
+                cursors.closeCursor(statementId);
+                preparedStatements.closeStatement(statementId);
+            }
             case COM_STMT_RESET -> {
-                preparedStatements.resetStatement(request.readIntLE());
+                int statementId = request.readIntLE();
+                cursors.closeCursor(statementId);
+                preparedStatements.resetStatement(statementId);
                 responses.writeOk();
             }
             case COM_RESET_CONNECTION -> {
+                cursors.closeAllCursors();
                 preparedStatements.closeAllStatements();
                 session.resetState();
                 responses.writeOk();
@@ -107,8 +164,47 @@ final class MysqlCommandLoop {
         }
     }
 
+    private void prepareStatement(StatementTemplate template) throws IOException {
+        Optional<String> probe = template.createProbeStatement();
+        List<ResultColumn> columns = probe.isPresent() ? describeColumns(probe.get()) : List.of();
+        responses.writePrepareResponse(
+                preparedStatements.addStatement(template), template.getParameterCount(), columns);
+    }
+
+    /// Never returns an empty list: Connector/J requests a cursor only for a statement with columns, and with
+    /// `useCursorFetch` it takes a result without a cursor for an empty one.
+    private List<ResultColumn> describeColumns(String probeSql) throws IOException {
+        try {
+            return statements.describeColumns(session, probeSql);
+        } catch (CinderException _) {
+            // The statement may be valid with its real parameters. Its execution reports the columns or the error.
+            return NormalizedQuery.listSelectItems(probeSql).stream()
+                    .map(name -> new ResultColumn(name, DataType.STRING, true))
+                    .toList();
+        }
+    }
+
+    private void executePreparedStatement(ByteBuf request) throws IOException {
+        int statementId = request.readIntLE();
+        boolean requestsCursor = (request.readUnsignedByte() & CURSOR_TYPE_READ_ONLY) != 0;
+        request.skipBytes(Integer.BYTES); // iteration count
+        cursors.closeCursor(statementId);
+        executeSql(preparedStatements.bindStatement(statementId, request), result -> {
+            if (requestsCursor && result instanceof StatementResult.Rows rows) {
+                cursors.openCursor(statementId, rows);
+            } else {
+                responses.writeResult(result, RowFormat.BINARY);
+            }
+        });
+    }
+
     private void executeSql(String sql, RowFormat format) throws IOException {
-        statements.executeStatement(session, sql, result -> responses.writeResult(result, format));
+        executeSql(sql, result -> responses.writeResult(result, format));
+    }
+
+    private void executeSql(String sql, StatementService.ResultWriter writer) throws IOException {
+        characterSet.checkStatement(sql);
+        statements.executeStatement(session, sql, result -> writer.writeResult(characterSet.restrictResult(result)));
     }
 
     private void useDatabase(String databaseName) throws IOException {

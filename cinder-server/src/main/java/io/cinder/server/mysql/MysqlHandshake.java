@@ -37,6 +37,8 @@ final class MysqlHandshake {
     private static final int FIRST_CHALLENGE_BYTES = 8;
     /// Capabilities, maximum packet size, collation and filler.
     private static final int RESPONSE_HEADER_BYTES = 32;
+
+    private static final int COLLATION_OFFSET = 8;
     /// Limits what an unauthenticated client can make the server allocate.
     private static final int MAX_PACKET_BYTES = 16 << 10;
 
@@ -45,7 +47,7 @@ final class MysqlHandshake {
     private final byte[] challenge = new byte[CHALLENGE_BYTES];
 
     /// @param databaseName empty if the client named none
-    record Login(UserAccount account, String databaseName) {}
+    record Login(UserAccount account, String databaseName, int collationId) {}
 
     MysqlHandshake(PacketChannel channel, @Nullable SSLSocketFactory tlsFactory) {
         this.channel = channel;
@@ -61,6 +63,7 @@ final class MysqlHandshake {
         writeGreeting(sessionId);
         ByteBuf response = readHandshakeResponse();
         int capabilities = response.getIntLE(0);
+        int collationId = response.getUnsignedByte(COLLATION_OFFSET);
         response.skipBytes(RESPONSE_HEADER_BYTES);
         String userName = Payload.readTerminatedString(response);
         byte[] proof = Payload.readPrefixedBytes(response);
@@ -74,7 +77,8 @@ final class MysqlHandshake {
                 authenticator
                         .authenticateMysqlResponse(userName, challenge, proof)
                         .join(),
-                databaseName);
+                databaseName,
+                collationId);
     }
 
     private void writeGreeting(int sessionId) throws IOException {

@@ -116,7 +116,13 @@ public final class MysqlServer implements Closeable {
                 new MysqlHandshake(channel, tlsFactory).authenticateClient(sessionId, authenticator);
         Session session = sessions.openSession(sessionId, login.account(), channel.getClientAddress(), channel::close);
         try (StatementBudget.Reservation reservation = preparedBudget.openReservation()) {
-            new MysqlCommandLoop(channel, statements, session, requestBudget, new PreparedStatements(reservation))
+            new MysqlCommandLoop(
+                            channel,
+                            statements,
+                            session,
+                            requestBudget,
+                            new PreparedStatements(reservation),
+                            new ClientCharacterSet(login.collationId(), session.getVariables()))
                     .serveCommands(login.databaseName());
         } finally {
             sessions.closeSession(session);

@@ -1,5 +1,6 @@
 package io.cinder.server.mysql;
 
+import com.google.common.primitives.Bytes;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -8,6 +9,7 @@ import io.netty.util.NetUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
@@ -22,6 +24,8 @@ final class PacketChannel {
     private static final int HEADER_BYTES = 4;
     private static final int MAX_PAYLOAD_BYTES = 0xFFFFFF;
     private static final int FLUSH_BYTES = 64 << 10;
+    /// A command and a statement ID.
+    private static final int SKIPPED_PREFIX_BYTES = 1 + Integer.BYTES;
 
     private final Socket tcpSocket;
     private final ByteBuf payload = Unpooled.buffer();
@@ -29,6 +33,10 @@ final class PacketChannel {
     /// `tcpSocket`, or the TLS socket over it.
     private Socket socket;
 
+    /// The first byte of the next header if [#awaitPacket] has read it, and otherwise empty.
+    private byte[] headerPrefix = new byte[0];
+
+    private byte[] skippedPrefix = new byte[0];
     private int sequenceNumber;
     private Duration writeTimeout = Duration.ZERO;
     private volatile OptionalLong writeDeadlineNanos = OptionalLong.empty();
@@ -52,6 +60,21 @@ final class PacketChannel {
         socket = factory.createSocket(tcpSocket, null, true);
     }
 
+    /// Returns false if no packet starts within the read timeout. The channel then remains usable.
+    boolean awaitPacket() throws IOException {
+        try {
+            headerPrefix = readFully(1);
+            return true;
+        } catch (SocketTimeoutException _) {
+            return false;
+        }
+    }
+
+    /// Returns the first bytes of the packet that [#readPacket] last refused.
+    ByteBuf getSkippedPrefix() {
+        return Unpooled.wrappedBuffer(skippedPrefix);
+    }
+
     ByteBuf readPacket(int maxBytes) throws IOException {
         return readPacket(maxBytes, _ -> {});
     }
@@ -71,7 +94,9 @@ final class PacketChannel {
                 }
                 reserveBytes.accept(sizeBytes);
             } catch (CinderException error) {
-                skipPacket(length);
+                byte[] firstBytes = readFully(Math.min(length, SKIPPED_PREFIX_BYTES));
+                skippedPrefix = result.isReadable() ? Payload.readBytes(result, SKIPPED_PREFIX_BYTES) : firstBytes;
+                skipPacket(length, firstBytes.length);
                 throw error;
             }
             result.writeBytes(readFully(length));
@@ -79,17 +104,19 @@ final class PacketChannel {
         return result;
     }
 
-    private void skipPacket(int firstPayloadLength) throws IOException {
+    private void skipPacket(int firstPayloadLength, int consumedBytes) throws IOException {
         int length = firstPayloadLength;
+        socket.getInputStream().skipNBytes(length - consumedBytes);
         while (length == MAX_PAYLOAD_BYTES) {
-            socket.getInputStream().skipNBytes(length);
             length = readPayloadLength();
+            socket.getInputStream().skipNBytes(length);
         }
-        socket.getInputStream().skipNBytes(length);
     }
 
     private int readPayloadLength() throws IOException {
-        ByteBuf header = Unpooled.wrappedBuffer(readFully(HEADER_BYTES));
+        ByteBuf header =
+                Unpooled.wrappedBuffer(Bytes.concat(headerPrefix, readFully(HEADER_BYTES - headerPrefix.length)));
+        headerPrefix = new byte[0];
         int length = header.readUnsignedMediumLE();
         sequenceNumber = header.readUnsignedByte() + 1;
         return length;

@@ -64,10 +64,16 @@ final class PreparedStatements {
     void appendLongData(ByteBuf request) {
         Statement statement = statements.get(request.readIntLE());
         int parameterIndex = request.readUnsignedShortLE();
-        if (statement == null || parameterIndex >= statement.parameterTypes.length) {
+        if (statement == null) {
             return;
         }
         try {
+            if (parameterIndex >= statement.parameterTypes.length) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Long data has parameterIndex=%d, but parameterCount=%d"
+                                .formatted(parameterIndex, statement.parameterTypes.length));
+            }
             setRetainedBytes(retainedBytes + request.readableBytes());
             statement
                     .longData
@@ -78,11 +84,20 @@ final class PreparedStatements {
         }
     }
 
-    /// Returns the SQL text for a `COM_STMT_EXECUTE` request.
-    String bindStatement(ByteBuf request) {
-        Statement statement = getStatement(request.readIntLE());
-        // Skips the cursor flags and the iteration count. A client that gets no cursor reads the rows directly.
-        request.skipBytes(1 + Integer.BYTES);
+    /// Discards the long data of a statement after one of its packets was refused.
+    ///
+    /// @param error fails the next execution, unless it is null
+    void discardLongData(int statementId, @Nullable CinderException error) {
+        Statement statement = statements.get(statementId);
+        if (statement != null) {
+            clearLongData(statement);
+            statement.longDataError = error;
+        }
+    }
+
+    /// Returns the SQL text for a `COM_STMT_EXECUTE` request that has been read up to its parameters.
+    String bindStatement(int statementId, ByteBuf request) {
+        Statement statement = getStatement(statementId);
         try {
             if (statement.longDataError != null) {
                 throw statement.longDataError;

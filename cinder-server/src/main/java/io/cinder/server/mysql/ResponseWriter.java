@@ -16,10 +16,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Writes the OK, ERR, EOF and result set packets of one connection.
 final class ResponseWriter {
     static final int STATUS_AUTOCOMMIT = 0x0002;
+    static final int STATUS_CURSOR_EXISTS = 0x0040;
+    static final int STATUS_LAST_ROW_SENT = 0x0080;
     /// `utf8mb4_general_ci`. Some drivers return bytes and not text for a column that has a binary collation.
     static final int UTF8_COLLATION_ID = 45;
 
@@ -75,9 +78,7 @@ final class ResponseWriter {
     }
 
     private void writeRows(StatementResult.Rows result, RowFormat format) throws IOException {
-        Payload.writeLength(channel.startPacket(), result.columns().size());
-        channel.endPacket();
-        writeColumns(result.columns());
+        writeResultHeader(result.columns(), 0);
         if (format == RowFormat.TEXT && result.rows() instanceof QueryRows rows) {
             var buffer = new TextBuffer();
             rows.writeRemainingRows((columns, index) -> {
@@ -86,24 +87,35 @@ final class ResponseWriter {
             });
         }
         while (result.rows().hasNext()) {
-            format.writeRow(
-                    channel.startPacket(), result.columns(), result.rows().next());
-            channel.endPacket();
+            writeRow(result.columns(), result.rows().next(), format);
         }
-        writeEof();
+        writeEof(0);
     }
 
-    /// The column count is sent as 0, as MySQL does for `SHOW` and `CALL`: the columns come with each execution.
-    void writePrepareResponse(int statementId, int parameterCount) throws IOException {
+    void writeResultHeader(List<ResultColumn> columns, int cursorStatus) throws IOException {
+        Payload.writeLength(channel.startPacket(), columns.size());
+        channel.endPacket();
+        writeColumns(columns, cursorStatus);
+    }
+
+    void writeRow(List<ResultColumn> columns, List<@Nullable Object> row, RowFormat format) throws IOException {
+        format.writeRow(channel.startPacket(), columns, row);
+        channel.endPacket();
+    }
+
+    void writePrepareResponse(int statementId, int parameterCount, List<ResultColumn> columns) throws IOException {
         channel.startPacket()
                 .writeByte(OK_HEADER)
                 .writeIntLE(statementId)
-                .writeShortLE(0)
+                .writeShortLE(columns.size())
                 .writeShortLE(parameterCount)
                 .writeZero(3);
         channel.endPacket();
         if (parameterCount > 0) {
-            writeColumns(Collections.nCopies(parameterCount, new ResultColumn("?", DataType.STRING, true)));
+            writeColumns(Collections.nCopies(parameterCount, new ResultColumn("?", DataType.STRING, true)), 0);
+        }
+        if (!columns.isEmpty()) {
+            writeColumns(columns, 0);
         }
     }
 
@@ -113,15 +125,15 @@ final class ResponseWriter {
             writeColumn(new ResultColumn(name, DataType.STRING, true)).writeByte(Payload.NULL_MARKER); // default value
             channel.endPacket();
         }
-        writeEof();
+        writeEof(0);
     }
 
-    private void writeColumns(List<ResultColumn> columns) throws IOException {
+    private void writeColumns(List<ResultColumn> columns, int cursorStatus) throws IOException {
         for (ResultColumn column : columns) {
             writeColumn(column);
             channel.endPacket();
         }
-        writeEof();
+        writeEof(cursorStatus);
     }
 
     private ByteBuf writeColumn(ResultColumn column) {
@@ -157,8 +169,8 @@ final class ResponseWriter {
         };
     }
 
-    private void writeEof() throws IOException {
-        channel.startPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(getStatusFlags());
+    void writeEof(int cursorStatus) throws IOException {
+        channel.startPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(getStatusFlags() | cursorStatus);
         channel.endPacket();
     }
 

@@ -24,9 +24,11 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
         QueryResult result = openResult(statement, context);
-        long maxRowCount = context.getSession().getVariables().getSelectLimit();
+
         return new StatementResult.Rows(
-                result.getColumns(), new QueryRows(result, maxRowCount), OptionalLong.of(result.getSnapshotIndex()));
+                result.getColumns(),
+                new QueryRows(result, context.getMaxRowCount()),
+                OptionalLong.of(result.getSnapshotIndex()));
     }
 
     /// Starts a query that is closed when the statement of `context` ends.

@@ -29,7 +29,7 @@ public final class QueryRows implements Iterator<List<@Nullable Object>> {
     QueryRows(QueryResult result, long maxRowCount) {
         this.result = result;
         this.remainingRowCount = maxRowCount;
-        this.batch = result.readBatch();
+        this.batch = maxRowCount == 0 ? null : result.readBatch();
     }
 
     @Override

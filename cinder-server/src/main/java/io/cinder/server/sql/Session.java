@@ -19,6 +19,7 @@ public final class Session {
     private volatile @Nullable String databaseName;
     private volatile @Nullable StatementContext runningStatement;
     private volatile long stateStartNanos = System.nanoTime();
+    private boolean singleStatement;
     private boolean transactionBegun;
     private boolean wroteInTransaction;
 
@@ -54,6 +55,15 @@ public final class Session {
         this.databaseName = databaseName;
     }
 
+    /// Returns whether the session ends with its first statement, so that a change of its state has no effect.
+    boolean isSingleStatement() {
+        return singleStatement;
+    }
+
+    void markSingleStatement() {
+        singleStatement = true;
+    }
+
     Optional<StatementContext> findRunningStatement() {
         return Optional.ofNullable(runningStatement);
     }
@@ -78,14 +88,18 @@ public final class Session {
         disconnectAction.run();
     }
 
-    /// Drivers wrap reads in transactions, so these are accepted, although every statement commits by itself.
+    /// Drivers wrap reads in transactions, so these are accepted. [StatementContext#checkWritable] refuses writes.
     void beginTransaction() {
         transactionBegun = true;
         wroteInTransaction = false;
     }
 
+    boolean isTransactionBegun() {
+        return transactionBegun;
+    }
+
     void recordWrite() {
-        wroteInTransaction = transactionBegun || !variables.isAutocommit();
+        wroteInTransaction = !variables.isAutocommit();
     }
 
     /// Returns whether a statement of the transaction wrote rows.

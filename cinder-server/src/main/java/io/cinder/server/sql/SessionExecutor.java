@@ -57,7 +57,22 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
             case SessionStatement.Commit _ -> session.endTransaction();
             case SessionStatement.Rollback _ -> rollBackTransaction(session);
         }
+        if (session.isSingleStatement() && !(statement instanceof SessionStatement.Kill)) {
+            throw createIneffectiveStatementError(statement);
+        }
         return StatementResult.DONE;
+    }
+
+    private static CinderException createIneffectiveStatementError(SessionStatement statement) {
+        String advice = switch (statement) {
+            case SessionStatement.Use _ ->
+                "qualify table names, set the parameter database, or select it in the console";
+            case SessionStatement.SetVariables _ -> "pass the variable as a query parameter";
+            default -> "each statement commits by itself";
+        };
+        return new CinderException(
+                ErrorCode.UNSUPPORTED,
+                "The statement has no effect over HTTP, where each request has its own session: " + advice);
     }
 
     /// Returns the text of the value, or null for `DEFAULT` and NULL.

@@ -62,6 +62,7 @@ public final class SessionVariables {
             .buildOrThrow();
 
     private final Map<String, Object> overrides = new HashMap<>();
+    private boolean utf8Declared;
 
     /// Returns a `Long` or a `String`.
     Object getValue(String name) {
@@ -93,10 +94,19 @@ public final class SessionVariables {
                         failure);
             }
         }
+        if (name.equals("character_set_client")) {
+            utf8Declared = text != null;
+        }
+    }
+
+    /// Returns whether the client has run `SET NAMES`, which overrides the character set of its handshake.
+    public boolean isUtf8Declared() {
+        return utf8Declared;
     }
 
     void resetValues() {
         overrides.clear();
+        utf8Declared = false;
     }
 
     private Object parseValue(String name, String text) {

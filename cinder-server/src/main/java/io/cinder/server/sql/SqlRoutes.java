@@ -39,6 +39,7 @@ public final class SqlRoutes {
                 exchange.getClientAddress(),
                 exchange::abortResponse);
         try {
+            session.markSingleStatement();
             applyParameters(exchange, session);
             exchange.addDisconnectListener(() -> session.cancelStatement("the client disconnected"));
             ResponseStream response = exchange.openResponseStream(HttpExchange.JSON_CONTENT_TYPE);

@@ -40,6 +40,7 @@ public final class StatementContext {
     private final List<Runnable> cleanupActions = new ArrayList<>();
     private final String sql;
     private UserAccount account;
+    private boolean columnsOnly;
 
     StatementContext(NodeContext node, Session session, String sql) {
         this.node = node;
@@ -68,6 +69,15 @@ public final class StatementContext {
         }
     }
 
+    /// Keeps a query from running after it has been planned.
+    void requestColumnsOnly() {
+        columnsOnly = true;
+    }
+
+    long getMaxRowCount() {
+        return columnsOnly ? 0 : session.getVariables().getSelectLimit();
+    }
+
     String getSql() {
         return sql;
     }
@@ -82,7 +92,14 @@ public final class StatementContext {
     }
 
     void runCleanupActions() {
-        cleanupActions.reversed().forEach(Runnable::run);
+        takeCleanupActions().run();
+    }
+
+    /// Transfers the statement's resources to the caller, which releases them by running the result.
+    Runnable takeCleanupActions() {
+        List<Runnable> actions = List.copyOf(cleanupActions.reversed());
+        cleanupActions.clear();
+        return () -> actions.forEach(Runnable::run);
     }
 
     /// Runs `listener` on the cancelling thread, for `KILL` or a disconnected client.
@@ -142,6 +159,11 @@ public final class StatementContext {
     }
 
     public void checkWritable() {
+        if (session.isTransactionBegun()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot make changes after BEGIN, because each statement commits by itself and cannot be rolled back: end the transaction with COMMIT or ROLLBACK first");
+        }
         if (session.getVariables().isReadOnly()) {
             throw new CinderException(ErrorCode.ACCESS_DENIED, "Cannot make changes while transaction_read_only is 1");
         }

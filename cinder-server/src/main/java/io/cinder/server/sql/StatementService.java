@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.ResultColumn;
 import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.StatementParser;
@@ -16,6 +17,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,7 +43,7 @@ public final class StatementService {
     private final List<Family<?>> families = new CopyOnWriteArrayList<>();
     private final Counter statementCounter;
 
-    /// Sends a result to the client. The rows are valid only during the call.
+    /// Sends a result to the client. The rows are valid only during the call, unless a [ResultCursor] takes them.
     @FunctionalInterface
     public interface ResultWriter {
         void writeResult(StatementResult result) throws IOException;
@@ -82,7 +84,21 @@ public final class StatementService {
     ///
     /// @throws CinderException if the statement fails, possibly after `writer` has received some rows
     public void executeStatement(Session session, String sql, ResultWriter writer) throws IOException {
+        runStatement(new StatementContext(node, session, sql), writer);
+    }
+
+    /// Returns the result columns of `sql`, which must be a query or a listing. A query is only planned.
+    public List<ResultColumn> describeColumns(Session session, String sql) throws IOException {
         var context = new StatementContext(node, session, sql);
+        context.requestColumnsOnly();
+        List<ResultColumn> columns = new ArrayList<>();
+        runStatement(context, result -> columns.addAll(((StatementResult.Rows) result).columns()));
+        return columns;
+    }
+
+    private void runStatement(StatementContext context, ResultWriter writer) throws IOException {
+        Session session = context.getSession();
+        String sql = context.getSql();
         session.setRunningStatement(context);
         try {
             if (sql.length() > StatementBudget.UNCOUNTED_BYTES) {

@@ -30,12 +30,13 @@ class MysqlMemoryTest {
                 StatementBudget.Reservation reservation = budget.openReservation()) {
             var client = new PacketChannel(clientSocket);
             for (int sizeBytes : List.of(STATEMENT_BYTES + 1, STATEMENT_BYTES)) {
-                client.startPacket().writeZero(sizeBytes);
+                client.startPacket().writeByte(0).writeIntLE(sizeBytes).writeZero(sizeBytes - 5);
                 client.endPacket();
             }
             client.flush();
             var server = new PacketChannel(serverSocket);
             assertOverloaded(() -> server.readPacket(Integer.MAX_VALUE, reservation::setSizeBytes));
+            assertThat(server.getSkippedPrefix().getIntLE(1)).isEqualTo(STATEMENT_BYTES + 1);
             assertThat(server.readPacket(Integer.MAX_VALUE, reservation::setSizeBytes)
                             .readableBytes())
                     .isEqualTo(STATEMENT_BYTES);

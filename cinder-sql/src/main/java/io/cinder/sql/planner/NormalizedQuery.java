@@ -2,6 +2,7 @@ package io.cinder.sql.planner;
 
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.statement.Token;
+import io.cinder.sql.statement.Tokenizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,11 @@ public record NormalizedQuery(String sql, List<Token> tokens, String text, List<
 
     public static NormalizedQuery of(String sql, List<? extends @Nullable Object> parameters) {
         return new QueryNormalizer(sql, parameters).normalizeQuery();
+    }
+
+    /// Returns at least one text, also if `sql` is no valid query.
+    public static List<String> listSelectItems(String sql) {
+        return new NormalizedQuery(sql, Tokenizer.tokenize(sql), "", List.of()).getSelectItemTexts();
     }
 
     public boolean isExplain() {
@@ -35,15 +41,15 @@ public record NormalizedQuery(String sql, List<Token> tokens, String text, List<
         int depth = 0;
         for (int index = start; ; index++) {
             Token token = tokens.get(index);
+            Token previous = tokens.get(Math.max(0, index - 1));
             depth += getDepthChange(token);
             boolean isListEnd = depth < 0
                     || token.kind() == Token.Kind.END
                     || (depth == 0
-                            && !tokens.get(index - 1).matches("DISTINCT")
+                            && !previous.matches("DISTINCT")
                             && SELECT_LIST_ENDS.stream().anyMatch(token::matches));
             if (isListEnd || (depth == 0 && token.matches(","))) {
-                texts.add(sql.substring(
-                        tokens.get(start).startOffset(), tokens.get(index - 1).endOffset()));
+                texts.add(index == start ? "" : sql.substring(tokens.get(start).startOffset(), previous.endOffset()));
                 start = index + 1;
             }
             if (isListEnd) {

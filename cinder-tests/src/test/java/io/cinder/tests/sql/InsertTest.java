@@ -11,6 +11,8 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,52 @@ class InsertTest {
             assertThatThrownBy(connection::rollback).hasMessageContaining("Cannot roll back");
         }
         assertThat(cluster.queryRows(database, "SELECT * FROM sales")).containsExactly("-1|19.99|');-- \\");
+    }
+
+    @Test
+    void refusesChangesUntilAnExplicitTransactionEnds() throws SQLException {
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN");
+            for (String sql :
+                    List.of("INSERT INTO sales (id) VALUES (1)", "TRUNCATE TABLE sales", "DROP TABLE sales")) {
+                assertThatThrownBy(() -> statement.execute(sql)).hasMessageContaining("after BEGIN");
+            }
+            assertThat(JdbcDriver.queryColumn(connection, "SELECT id FROM sales"))
+                    .isEmpty();
+            statement.execute("ROLLBACK");
+            assertThat(statement.executeUpdate("INSERT INTO sales (id) VALUES (1)"))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void refusesSessionStatementsOverHttp() {
+        assertThat(List.of(
+                        "USE " + database,
+                        "SET time_zone = '+08:00'",
+                        "BEGIN",
+                        "START TRANSACTION",
+                        "COMMIT",
+                        "ROLLBACK"))
+                .allSatisfy(sql -> assertThat(executeSql(sql)).contains("UNSUPPORTED", "over HTTP"));
+    }
+
+    @Test
+    void storesBoundDoubleAsTextWithoutFractionOrExponent() throws SQLException {
+        executeSql("CREATE TABLE codes (code STRING, flag BOOLEAN)");
+        try (Connection connection = JdbcDriver.MYSQL_BINARY.connect(cluster, database)) {
+            for (String source : List.of("VALUES (?, ?)", "SELECT ?, ?")) {
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO codes " + source);
+                for (double code : new double[] {42, 12_345_678_901L}) {
+                    insert.setDouble(1, code);
+                    insert.setDouble(2, 1);
+                    insert.executeUpdate();
+                }
+            }
+        }
+        assertThat(cluster.queryRows(database, "SELECT code FROM codes WHERE flag ORDER BY 1"))
+                .containsExactly("12345678901", "12345678901", "42", "42");
     }
 
     private String executeSql(String sql) {

@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 
-/// The stock JDBC drivers, with default settings and with server-side prepared statements.
+/// The stock JDBC drivers, with default settings, with server-side prepared statements and with cursors.
 enum JdbcDriver {
     MYSQL("jdbc:mysql://127.0.0.1:%d/%s"),
     MYSQL_BINARY("jdbc:mysql://127.0.0.1:%d/%s?useServerPrepStmts=true&emulateUnsupportedPstmts=false"),
+    MYSQL_CURSOR(
+            "jdbc:mysql://127.0.0.1:%d/%s?useCursorFetch=true&defaultFetchSize=100&emulateUnsupportedPstmts=false"),
     MARIADB("jdbc:mariadb://127.0.0.1:%d/%s"),
     MARIADB_BINARY("jdbc:mariadb://127.0.0.1:%d/%s?useServerPrepStmts=true");
 

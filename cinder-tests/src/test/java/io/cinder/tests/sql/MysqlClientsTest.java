@@ -13,6 +13,8 @@ import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -155,6 +158,92 @@ class MysqlClientsTest {
                     .isNotEmpty();
             assertThat(connection.isValid(60)).isTrue();
         }
+    }
+
+    @Test
+    void cursorReturnsAllRowsWhileOtherStatementsRun() throws SQLException {
+        try (Connection connection = JdbcDriver.MYSQL_CURSOR.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            ResultSet numbers = statement.executeQuery("SELECT n FROM numbers ORDER BY n");
+            assertThat(numbers.next()).isTrue();
+            assertThat(queryColumn(connection, "SELECT n FROM numbers WHERE n < 200"))
+                    .hasSize(200);
+            assertThat(queryColumn(connection, "SELECT n FROM numbers WHERE n < 0"))
+                    .isEmpty();
+            assertThat(queryColumn(connection, "SHOW TABLES")).containsExactly("numbers", "samples");
+            assertThatThrownBy(() -> queryColumn(connection, "SELECT")).hasMessageContaining("SYNTAX_ERROR");
+            // This query cannot be planned without its parameter.
+            PreparedStatement median =
+                    connection.prepareStatement("SELECT 1, PERCENTILE_APPROX(n, ?) AS median FROM numbers WHERE n < 3");
+            median.setDouble(1, 0.5);
+            assertThat(readRows(median.executeQuery(), "median")).containsExactly("1.0");
+            assertThat(readRows(numbers, "n"))
+                    .isEqualTo(IntStream.range(1, NUMBER_COUNT)
+                            .mapToObj(String::valueOf)
+                            .toList());
+        }
+    }
+
+    @Test
+    void limitsOpenCursorsAndClosesThemAtTheirTimeout() throws Exception {
+        String sql = "SELECT n FROM numbers LIMIT 500";
+        try (Connection connection = JdbcDriver.MYSQL_CURSOR.connect(cluster, database)) {
+            for (int index = 0; index < 7; index++) {
+                connection.prepareStatement(sql).executeQuery();
+            }
+            try (PreparedStatement last = connection.prepareStatement(sql)) {
+                last.executeQuery();
+                assertThatThrownBy(() -> queryColumn(connection, sql)).hasMessageContaining("maxCursorCount=8");
+            }
+            connection.createStatement().execute("SET query_timeout = 2");
+            ResultSet expired = connection.prepareStatement("SHOW VARIABLES").executeQuery();
+            Thread.sleep(2_100);
+            assertThatThrownBy(expired::next).hasMessageContaining("no open cursor");
+            assertThat(connection.isValid(60)).isTrue();
+        }
+    }
+
+    @Test
+    void refusesTextOutsideAsciiUntilAClientWithAnotherCharacterSetDeclaresUtf8(@TempDir Path directory)
+            throws IOException {
+        // The UTF-8 bytes of Ů are 女 in GBK.
+        assertThat(runGbkScript(directory, "SELECT CHAR_LENGTH('Ů');")).contains("collationId=28");
+        assertThat(runGbkScript(directory, "SELECT note FROM samples;")).contains("collationId=28");
+        assertThat(runGbkScript(directory, "SELECT UPPER('ascii');")).endsWith("ASCII\n");
+        assertThat(runGbkScript(directory, "SET NAMES utf8mb4; SELECT LOWER('Ů');"))
+                .endsWith("ů\n");
+    }
+
+    private String runGbkScript(Path directory, String script) throws IOException {
+        return NativeTool.requireTool("mariadb")
+                .run(
+                        "--no-defaults",
+                        "--host=127.0.0.1",
+                        "--port=" + cluster.getNodes().getFirst().getMysqlPort(),
+                        "--user=root",
+                        "--password="
+                                + cluster.getLocalCluster().getClientConfig().password(),
+                        "--default-character-set=gbk",
+                        "--batch",
+                        "--database=" + database,
+                        "--execute=source " + Files.writeString(directory.resolve("script.sql"), script))
+                .text();
+    }
+
+    @Test
+    void refusedLongDataFailsOnlyTheNextExecution() throws IOException {
+        String notes = cluster.createDatabase("CREATE TABLE notes (note STRING)");
+        try (var client = new RawMysqlClient(cluster, notes)) {
+            client.prepareStatement("INSERT INTO notes VALUES (?)");
+            client.sendLongData("truncated");
+            client.sendLongData("x".repeat(17 << 20));
+            assertThat(client.executeStatement(0)).contains("LIMIT_EXCEEDED");
+            client.sendLongData("whole");
+            assertThat(client.executeStatement(17 << 20)).contains("LIMIT_EXCEEDED");
+            client.sendLongData("whole");
+            assertThat(client.executeStatement(0)).contains("Success");
+        }
+        assertThat(cluster.queryRows(notes, "SELECT note FROM notes")).containsExactly("whole");
     }
 
     @Test
