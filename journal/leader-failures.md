@@ -22,6 +22,10 @@ but relays used another connection, so requests waited 2.0 s for a transfer, who
 connection: either that works, or the followers elect another leader. On real processes, the slowest request of three such
 faults took 0.94, 1.33 and 0.60 s. The second was an election.
 
+The transfer without any relayed heartbeat then looked unnecessary, but one case still needs it: the nodes reach only a follower
+that is itself cut off from the leader. No relay arrives, and the leader keeps its quorum. The price is one needless transfer when
+all nodes stop. `UnreachableLeaderTest` covers both.
+
 ## Elections without a failure
 
 Elections had occurred on a saturated disk and after a restart of all coordinators. Simulated syncs took no time, so the

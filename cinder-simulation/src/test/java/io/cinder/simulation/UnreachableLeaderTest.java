@@ -87,6 +87,44 @@ class UnreachableLeaderTest {
         }
     }
 
+    @Test
+    void keepsTermStableAfterAllNodesStop() {
+        simulation.runFor(Duration.ofSeconds(1));
+        long initialTerm = readHighestTerm();
+        cluster.getNodes().forEach(each -> each.getProcess().kill());
+
+        // The leader cannot tell this from its own isolation, so it may transfer its leadership once.
+        simulation.runFor(Duration.ofSeconds(5));
+        long term = readHighestTerm();
+        assertThat(term).isBetween(initialTerm, initialTerm + 1);
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(readHighestTerm()).isEqualTo(term);
+        assertThat(cluster.getCoordinators())
+                .filteredOn(SimulatedCoordinator::isLeader)
+                .hasSize(1);
+    }
+
+    @Test
+    void movesLeadershipWhenNodesReachOnlyFollowerThatCannotRelay() {
+        simulation.runFor(Duration.ofSeconds(1));
+        SimulatedCoordinator reachable = cluster.getCoordinators().stream()
+                .filter(each -> !each.isLeader())
+                .findFirst()
+                .orElseThrow();
+        blockLinks(reachable, leader);
+        cluster.getCoordinators().stream()
+                .filter(coordinator -> !coordinator.equals(reachable))
+                .forEach(coordinator -> cluster.getNodes().forEach(each -> blockLinks(each, coordinator)));
+        commitCommand(Duration.ofSeconds(4));
+    }
+
+    private long readHighestTerm() {
+        return cluster.getCoordinators().stream()
+                .mapToLong(coordinator -> coordinator.readGauge("cinder_raft_term"))
+                .max()
+                .orElseThrow();
+    }
+
     private void blockLinks(SimulatedServer first, SimulatedServer second) {
         simulation
                 .getNetwork()

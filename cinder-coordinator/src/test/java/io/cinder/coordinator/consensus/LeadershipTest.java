@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// All durations are virtual time.
 class LeadershipTest {
+    /// Under a third of the heartbeat period, so that heartbeats alone cannot meet it in every round.
+    private static final Duration MAX_APPLY_LAG = Duration.ofMillis(30);
+
     private final Simulation simulation = new Simulation(1);
 
     @ParameterizedTest
@@ -59,7 +62,7 @@ class LeadershipTest {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
         for (int round = 0; round < 20; round++) {
             group.commitEntries(1);
-            simulation.runFor(NotificationDelayer.MAX_DELAY.plusMillis(5));
+            simulation.runFor(MAX_APPLY_LAG);
             assertThat(group.getMembers()).extracting(Member::getAppliedIndex).containsOnly(group.getCommitIndex());
         }
     }
