@@ -18,11 +18,14 @@ import io.cinder.coordinator.replication.DeadReplicaReplacer;
 import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.routine.TaskAssigner;
+import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
 import io.cinder.coordinator.transaction.ReservationService;
 import io.cinder.coordinator.upgrade.UpgradeFinalizer;
+import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.Heartbeat;
@@ -175,10 +178,21 @@ final class LeaderTerm {
         });
     }
 
+    private List<Command<?>> planCommands(LeaderTask task) {
+        try {
+            return task.planCommands(batcher.getLogTimeMillis());
+        } catch (CinderException failure) {
+            if (!KeyValueStore.isStoreFailure(failure)) {
+                throw failure;
+            }
+            // The store has told the replicated log, which repairs it.
+            return List.of();
+        }
+    }
+
     private void runPass(LeaderTask task) {
-        CompletableFuture<?>[] responses = task.planCommands(batcher.getLogTimeMillis()).stream()
-                .map(batcher::submitCommand)
-                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] responses =
+                planCommands(task).stream().map(batcher::submitCommand).toArray(CompletableFuture<?>[]::new);
         Futures.addCallback(
                 CompletableFuture.allOf(responses), environment.scheduler(), _ -> schedulePass(task), failure -> {
                     LOG.debug(

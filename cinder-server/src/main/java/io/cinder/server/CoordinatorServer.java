@@ -9,14 +9,29 @@ import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.coordinator.consensus.GroupSettings;
 import io.cinder.coordinator.consensus.RaftReplicatedLog;
 import io.cinder.coordinator.store.RocksDbStore;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.system.LocalDisk;
+import io.cinder.protocol.coordinator.JoinWithCurrentDisk;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.NettyScheduler;
+import io.cinder.protocol.transport.NettyTransport;
+import io.cinder.protocol.transport.TransportConfig;
 import io.cinder.server.config.CoordinatorOptions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /// Assembles and runs a coordinator process.
 public final class CoordinatorServer {
+    /// Covers one round of probes, and the rewrite of the log on a slow disk.
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
+
     private CoordinatorServer() {}
 
     /// Blocks until a signal has stopped the process. A leader first transfers its leadership.
@@ -36,6 +51,35 @@ public final class CoordinatorServer {
                 var store = new RocksDbStore(options.dataDirectory)) {
             return GroupRecovery.recoverGroup(
                     disk, store, new OfflineStateMachine(store), new GroupSettings(options.name, options.coordinators));
+        }
+    }
+
+    /// Tells this running coordinator that its disk is current, and blocks until it has joined its group.
+    public static void joinWithCurrentDisk(CoordinatorOptions options) throws IOException {
+        Address address = options.getAdvertisedAddress();
+        // Port 0 belongs to no member. The answer arrives on the connection of the request.
+        var config = new TransportConfig(
+                new Address(address.host(), 0),
+                options.host,
+                options.clusterSecret,
+                options.tls.loadContexts(InetAddress.getByName(options.host)));
+        var result = new CompletableFuture<Empty>();
+        try (var scheduler = new NettyScheduler(result::completeExceptionally);
+                var transport = new NettyTransport(scheduler, config)) {
+            scheduler.execute(() -> Futures.addCallback(
+                    new TransportRpc(scheduler, transport, new SecureRandom())
+                            .call(address, new JoinWithCurrentDisk(), JOIN_TIMEOUT),
+                    scheduler,
+                    result::complete,
+                    result::completeExceptionally));
+            result.join();
+        } catch (CompletionException failure) {
+            CinderException cause = CinderException.from(failure);
+            throw new CinderException(
+                    cause.getCode(),
+                    "Coordinator '%s', which must be running, did not join its group: %s"
+                            .formatted(options.name, cause.getMessage()),
+                    failure);
         }
     }
 

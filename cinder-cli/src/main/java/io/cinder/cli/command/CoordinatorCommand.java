@@ -29,26 +29,37 @@ public final class CoordinatorCommand extends BaseCommand {
     @Parameters(
             arity = "0..1",
             paramLabel = "run|recover",
-            description = {
-                "'recover' starts a new cluster epoch from this data directory, after a majority of the coordinators' "
-                        + "disks is lost. Stop all coordinators, run it on the one with the newest data, empty the "
-                        + "others' data directories, and start all."
-            })
+            description =
+                    "'recover' restores a group that cannot start. It needs --disk-is-current if a majority of the coordinators has its data, and otherwise --accept-data-loss.")
     Action action = Action.RUN;
 
     @Option(
             names = "--accept-data-loss",
-            description = "Confirms that 'recover' discards every load that this coordinator has no record of.")
+            description =
+                    "'recover' starts a new cluster epoch from this data directory, and discards every load that it has no record of. Stop all coordinators, run it on the one with the newest data, empty the others' data directories, and start all.")
     boolean acceptDataLoss;
+
+    @Option(
+            names = "--disk-is-current",
+            description =
+                    "'recover' lets this running coordinator join without its missing peers. Asserts that its data directory was never replaced by an older copy; if it was, acknowledged loads can be lost.")
+    boolean diskCurrent;
 
     @Override
     public Integer call() throws IOException {
         checkArgument(
-                acceptDataLoss == (action == Action.RECOVER),
-                "'recover' can discard acknowledged loads; it and --accept-data-loss must be given together");
+                action == Action.RECOVER ? acceptDataLoss != diskCurrent : !acceptDataLoss && !diskCurrent,
+                "'recover' needs exactly one of --disk-is-current and --accept-data-loss, and 'run' accepts neither");
         switch (action) {
             case RUN -> CoordinatorServer.run(options);
-            case RECOVER -> printRecovery(CoordinatorServer.recoverGroup(options));
+            case RECOVER -> {
+                if (diskCurrent) {
+                    CoordinatorServer.joinWithCurrentDisk(options);
+                    getOutput().printf("Coordinator '%s' has joined its group.%n", options.name);
+                } else {
+                    printRecovery(CoordinatorServer.recoverGroup(options));
+                }
+            }
         }
         return 0;
     }

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.coordinator.JoinWithCurrentDisk;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,9 +51,12 @@ final class MemberLifecycle {
 
     void startMember() {
         context.rpc().registerHandler(MemberStatus.Probe.class, this::answerProbe);
+        context.rpc().registerHandler(JoinWithCurrentDisk.class, _ -> joinWithCurrentDisk());
         context.rpc().registerReceiver(RaftEnvelope.class, (_, envelope) -> receiveEnvelope(envelope));
         context.rpc()
                 .registerReceiver(CheckpointVerifier.DownloadFailed.class, (_, report) -> verifyCheckpoint(report));
+        context.store()
+                .setReadFailureListener(failure -> findSession().ifPresent(current -> current.onStoreFailure(failure)));
         loadStorage();
         runPeriodicTasks();
     }
@@ -112,15 +117,32 @@ final class MemberLifecycle {
                 replies -> {
                     probing = false;
                     if (current.equals(storage)) {
-                        applyRestartRule(current, replies);
+                        applyRestartRule(current, replies, /* diskCurrent= */ false);
                     }
                 },
                 this::handleFailure);
     }
 
-    private void applyRestartRule(MemberStorage current, List<MemberStatus> replies) {
+    private CompletableFuture<Empty> joinWithCurrentDisk() {
+        MemberStorage current = storage;
+        if (current == null) {
+            throw new CinderException(ErrorCode.UNREACHABLE, waitReason);
+        }
+        return prober.probePeers(current.getStatus()).thenApply(replies -> {
+            if (session == null && current.equals(storage)) {
+                LOG.warn("An operator asserts that the disk is current: lastPosition={}", current.getLastPosition());
+                applyRestartRule(current, replies, /* diskCurrent= */ true);
+            }
+            if (session == null) {
+                throw new CinderException(ErrorCode.NO_QUORUM, waitReason);
+            }
+            return Empty.INSTANCE;
+        });
+    }
+
+    private void applyRestartRule(MemberStorage current, List<MemberStatus> replies, boolean diskCurrent) {
         replies.forEach(reply -> mergeIncarnations(current, reply.cluster(), reply.incarnations()));
-        switch (new RestartRule(context.settings(), current.getStatus(), replies).decideAdmission()) {
+        switch (new RestartRule(context.settings(), current.getStatus(), replies, diskCurrent).decideAdmission()) {
             case RestartRule.Admission admission -> {
                 if (session == null) {
                     joinGroup(current, admission);
@@ -129,7 +151,11 @@ final class MemberLifecycle {
                 }
             }
             case RestartRule.Creation(MemberList initialMembers) -> tryOpenLog(current, initialMembers);
-            case RestartRule.Postponement(String reason) -> setWaitReason(reason);
+            case RestartRule.Postponement(String reason) -> {
+                if (session == null) {
+                    setWaitReason(reason);
+                }
+            }
             case RestartRule.Rejection(String reason) ->
                 handleFailure(new CinderException(ErrorCode.IDENTITY_MISMATCH, reason));
         }

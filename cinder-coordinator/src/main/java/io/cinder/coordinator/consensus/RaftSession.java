@@ -157,6 +157,16 @@ final class RaftSession implements RaftExecutor.Listener {
         executor.execute(() -> receiver.forgetMember(address));
     }
 
+    /// Leaves the group, to verify the checkpoint and rebuild the store. A sole voter could not replace a damaged
+    /// checkpoint, so it keeps serving the records that it can read.
+    void onStoreFailure(CinderException failure) {
+        if (node.state().remoteVotingMembers().isEmpty()) {
+            LOG.error("No other voter can replace the store: {}", failure.getMessage());
+        } else {
+            executor.reportFailure(failure);
+        }
+    }
+
     /// Every admission gives a safe minimum. A later one is lower if the log that set the first has been lost.
     void lowerMinimumPosition(LogPosition position) {
         if (position.isBefore(minimumPosition)) {

@@ -48,15 +48,18 @@ final class RestartRule {
     private final GroupSettings settings;
     private final MemberStatus local;
     private final List<MemberStatus> replies;
+    private final boolean diskCurrent;
     private final @Nullable ClusterIdentity cluster;
     // The local status, and the replies that count.
     private final List<MemberStatus> statuses;
 
     /// @param local has merged the incarnations of `replies`
-    RestartRule(GroupSettings settings, MemberStatus local, List<MemberStatus> replies) {
+    /// @param diskCurrent whether an operator asserts that the local disk is no old copy
+    RestartRule(GroupSettings settings, MemberStatus local, List<MemberStatus> replies, boolean diskCurrent) {
         this.settings = settings;
         this.local = local;
         this.replies = replies;
+        this.diskCurrent = diskCurrent;
         this.cluster = local.cluster() != null
                 ? local.cluster()
                 : findPeerCluster(replies).orElse(null);
@@ -84,7 +87,7 @@ final class RestartRule {
                             newest.memberLists().getLast().listMembers()));
         }
         for (MemberList list : newest.memberLists()) {
-            if (!hasEnoughReplies(list)) {
+            if (!hasEnoughReplies(list) && !(diskCurrent && isInIntactMajority(list))) {
                 return isNewGroup(list) ? new Creation(list) : new Postponement(describeShortage(list));
             }
         }
@@ -118,6 +121,13 @@ final class RestartRule {
                     && settings.listMembers(0).stream().allMatch(this::hasReplied);
         }
         return peers.stream().filter(this::isIntact).count() >= getRequiredReplyCount(list);
+    }
+
+    /// A current disk has forgotten nothing, so its member needs only the majority that Raft needs.
+    private boolean isInIntactMajority(MemberList list) {
+        return local.diskState() == DiskState.INTACT
+                && list.voters().stream().filter(this::isIntact).count()
+                        > list.voters().size() / 2;
     }
 
     /// A member that lost its disk finds a peer with entries, or one that does not reply, so it never creates a group.
@@ -173,9 +183,11 @@ final class RestartRule {
         String requirement = soleVoter
                 ? "an intact data directory and a reply from every configured coordinator"
                 : getRequiredReplyCount(list) + " peers with intact data directories";
-        return ("Joining needs %s, and creating a cluster needs all coordinators with equal settings; found: %s. "
-                        + "If their data is lost permanently, see 'cinder coordinator recover --help'")
-                .formatted(requirement, states);
+        String advice = isInIntactMajority(list)
+                ? "If this data directory was never replaced by an older copy, run 'cinder coordinator recover --disk-is-current'"
+                : "If their data is lost permanently, see 'cinder coordinator recover --help'";
+        return "Joining needs %s, and creating a cluster needs all coordinators with equal settings; found: %s. %s"
+                .formatted(requirement, states, advice);
     }
 
     private boolean supersedesLocalCluster(ClusterIdentity peerCluster) {

@@ -93,7 +93,7 @@ public final class CommandProcessor {
             return new CommandOutcome.Applied(handlers.handleRequest(command));
         } catch (CinderException failure) {
             // A fault of this member's store is no refusal: the other members would apply the command.
-            if (isStoreFailure(failure.getCode()) || store.getWriteCount() != initialWriteCount) {
+            if (KeyValueStore.isStoreFailure(failure) || store.getWriteCount() != initialWriteCount) {
                 throw new IllegalStateException(
                         "Cannot apply command=%s at logIndex=%d"
                                 .formatted(command.getClass().getSimpleName(), store.getLogIndex()),
@@ -101,9 +101,5 @@ public final class CommandProcessor {
             }
             return new CommandOutcome.Refused(failure.getCode(), failure.getMessage());
         }
-    }
-
-    private static boolean isStoreFailure(ErrorCode code) {
-        return code == ErrorCode.CORRUPT_DATA || code == ErrorCode.DISK_FAILURE || code == ErrorCode.DISK_FULL;
     }
 }

@@ -1,6 +1,8 @@
 package io.cinder.coordinator.store;
 
+import io.cinder.core.error.CinderException;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A store whose only durable form is a checkpoint: a directory of files on the process's disk.
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /// It reads as empty until the first [#restoreCheckpoint]. A failure of any method is a `CinderException` with
 /// `CORRUPT_DATA` or `DISK_FAILURE`.
 public interface CheckpointStore extends KeyValueStore {
+    /// Reports each failed lookup or scan to `listener`, on the event loop, before its caller gets the failure.
+    void setReadFailureListener(Consumer<CinderException> listener);
+
     /// Writes buffered changes to files, so that [#createCheckpoint] is fast. Runs on a worker.
     void flushChanges();
 

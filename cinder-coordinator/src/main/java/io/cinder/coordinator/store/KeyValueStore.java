@@ -1,5 +1,7 @@
 package io.cinder.coordinator.store;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,11 @@ public interface KeyValueStore {
 
     /// Applies `mutations` atomically and in order.
     void writeBatch(List<Mutation> mutations);
+
+    static boolean isStoreFailure(CinderException failure) {
+        ErrorCode code = failure.getCode();
+        return code == ErrorCode.CORRUPT_DATA || code == ErrorCode.DISK_FAILURE || code == ErrorCode.DISK_FULL;
+    }
 
     /// A separate map, tuned for one access pattern.
     enum Keyspace {

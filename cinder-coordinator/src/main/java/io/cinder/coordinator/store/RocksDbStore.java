@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -55,6 +56,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             Maps.toMap(EnumSet.allOf(Keyspace.class), _ -> new TreeMap<>(Arrays::compareUnsigned));
 
     private @Nullable RocksDB database;
+    private Consumer<CinderException> readFailureListener = _ -> {};
     private boolean closed;
 
     /// @param dataDirectory the root of the process's disk
@@ -74,7 +76,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         try {
             return database == null ? null : database.get(getColumnFamily(keyspace), key);
         } catch (RocksDBException failure) {
-            throw translateFailure("read", WORKING_DIRECTORY, failure);
+            throw reportReadFailure("read", failure);
         }
     }
 
@@ -93,7 +95,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             }
             iterator.status();
         } catch (RocksDBException failure) {
-            throw translateFailure("scan", WORKING_DIRECTORY, failure);
+            throw reportReadFailure("scan", failure);
         }
     }
 
@@ -106,6 +108,11 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
                 drainWriteBuffer(mutation.keyspace());
             }
         }
+    }
+
+    @Override
+    public void setReadFailureListener(Consumer<CinderException> listener) {
+        readFailureListener = listener;
     }
 
     @Override
@@ -240,6 +247,12 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     private String resolvePath(String directory) {
         return dataDirectory.resolve(directory).toString();
+    }
+
+    private CinderException reportReadFailure(String action, RocksDBException cause) {
+        CinderException failure = translateFailure(action, WORKING_DIRECTORY, cause);
+        readFailureListener.accept(failure);
+        return failure;
     }
 
     private CinderException translateFailure(String action, String directory, Exception failure) {

@@ -1,10 +1,13 @@
 package io.cinder.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.coordinator.consensus.SimulatedGroup.Member;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.coordinator.JoinWithCurrentDisk;
 import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.transport.TrafficClass;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedNetwork;
@@ -45,6 +48,62 @@ class RestartTest {
 
         followers.getFirst().restart();
         group.commitEntries(1);
+    }
+
+    @Test
+    void recoversTwoOfThreeOnlyAfterOperatorAssertsEachDisk() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member lost = group.waitForLeader();
+        Member lagging = group.listFollowers().getFirst();
+        Member current = group.listFollowers().getLast();
+        lagging.process.failPower();
+        group.commitEntries(3);
+        long commitIndex = group.getCommitIndex();
+        lost.process.failPower();
+        current.process.failPower();
+        List.of(lagging, current).forEach(Member::restart);
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
+        assertUnavailable(lagging, "--disk-is-current");
+
+        simulation.await(lagging.sendRequest(new JoinWithCurrentDisk()));
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
+        simulation.await(current.sendRequest(new JoinWithCurrentDisk()));
+        assertThat(group.waitForLeader().getAppliedIndex()).isEqualTo(commitIndex);
+
+        group.callLeader(new DropCoordinator(lost.getName()));
+        simulation.runFor(Duration.ofSeconds(1));
+        List.of(lagging, current).forEach(Member::restart);
+        group.commitEntries(1);
+    }
+
+    @Test
+    void appliesAssertionOfCurrentDiskToNoLaterStart() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member member = group.listFollowers().getFirst();
+        group.waitForLeader().process.kill();
+        member.restart();
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation.await(member.sendRequest(new JoinWithCurrentDisk()));
+        group.commitEntries(1);
+
+        member.restart();
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
+    }
+
+    @Test
+    void refusesAssertionOfCurrentDiskWithoutIntactMajority() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        List<Member> survivors = group.listFollowers();
+        group.waitForLeader().process.kill();
+        survivors.getFirst().restartWithEmptyDisk();
+        survivors.getLast().restart();
+        simulation.runFor(Duration.ofSeconds(3));
+        for (Member member : survivors) {
+            assertThatThrownBy(() -> simulation.await(member.sendRequest(new JoinWithCurrentDisk())))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM)
+                    .hasMessageContaining("EMPTY");
+        }
+        assertThat(group.tryCommitEntry(LONG_WAIT)).isFalse();
     }
 
     @Test

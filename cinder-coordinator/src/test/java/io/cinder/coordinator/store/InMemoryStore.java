@@ -10,11 +10,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /// A store on the heap whose checkpoints are files of a [Disk], so that it works in a simulation.
@@ -26,6 +28,8 @@ public final class InMemoryStore implements CheckpointStore {
 
     private final Disk disk;
     private final Map<Keyspace, NavigableMap<byte[], byte[]>> keyspaces = new EnumMap<>(Keyspace.class);
+    private final Set<Keyspace> corruptKeyspaces = EnumSet.noneOf(Keyspace.class);
+    private Consumer<CinderException> readFailureListener = _ -> {};
 
     public InMemoryStore(Disk disk) {
         this.disk = disk;
@@ -34,13 +38,20 @@ public final class InMemoryStore implements CheckpointStore {
         }
     }
 
+    /// Makes every read of `keyspace` fail until the next restore, as a damaged file of the working copy would.
+    public void corruptKeyspace(Keyspace keyspace) {
+        corruptKeyspaces.add(keyspace);
+    }
+
     @Override
     public byte[] getValue(Keyspace keyspace, byte[] key) {
+        checkIntact(keyspace);
         return keyspaces.get(keyspace).get(key);
     }
 
     @Override
     public void scanRange(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor) {
+        checkIntact(keyspace);
         for (Map.Entry<byte[], byte[]> entry :
                 keyspaces.get(keyspace).tailMap(fromKey).entrySet()) {
             if (Arrays.compareUnsigned(entry.getKey(), toKey) >= 0
@@ -55,6 +66,11 @@ public final class InMemoryStore implements CheckpointStore {
         for (Mutation mutation : mutations) {
             keyspaces.get(mutation.keyspace()).compute(mutation.key(), (_, _) -> mutation.value());
         }
+    }
+
+    @Override
+    public void setReadFailureListener(Consumer<CinderException> listener) {
+        readFailureListener = listener;
     }
 
     @Override
@@ -88,6 +104,7 @@ public final class InMemoryStore implements CheckpointStore {
     @Override
     public void restoreCheckpoint(String directory) {
         keyspaces.values().forEach(Map::clear);
+        corruptKeyspaces.clear();
         if (directory != null) {
             writeBatch(CODEC.decode(readPayload(directory)).entries());
         }
@@ -96,6 +113,14 @@ public final class InMemoryStore implements CheckpointStore {
     @Override
     public boolean isImmutableFile(String fileName) {
         return !fileName.equals(FILE_NAME);
+    }
+
+    private void checkIntact(Keyspace keyspace) {
+        if (corruptKeyspaces.contains(keyspace)) {
+            var failure = new CinderException(ErrorCode.CORRUPT_DATA, "Wrong checksum in keyspace=" + keyspace);
+            readFailureListener.accept(failure);
+            throw failure;
+        }
     }
 
     private ByteBuffer readPayload(String directory) {

@@ -73,10 +73,7 @@ class RocksDbStoreTest {
     void reportsCorruptionWhenCheckpointFileChanged(String namePart) throws IOException {
         putKeys(Keyspace.LABELS, 1);
         store.createCheckpoint("checkpoint");
-        Path file = findCheckpointFile(namePart);
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[10] ^= 1;
-        Files.write(file, bytes);
+        flipBit(findCheckpointFile(namePart));
         assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint", Set.of()))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
     }
@@ -90,6 +87,22 @@ class RocksDbStoreTest {
 
         assertThatThrownBy(() -> store.verifyCheckpoint("checkpoint", Set.of()))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
+    }
+
+    @Test
+    void reportsFailedLookupAndScanToListener() throws IOException {
+        putKeys(Keyspace.LABELS, 1);
+        store.createCheckpoint("checkpoint");
+        store.restoreCheckpoint("checkpoint");
+        List<ErrorCode> reportedCodes = new ArrayList<>();
+        store.setReadFailureListener(failure -> reportedCodes.add(failure.getCode()));
+
+        // The working copy is a hard link to this file.
+        flipBit(findCheckpointFile(".sst"));
+        assertThatThrownBy(() -> store.getValue(Keyspace.LABELS, new byte[] {1}))
+                .hasMessageContaining("Cannot read");
+        assertThatThrownBy(() -> scanKeys(Keyspace.LABELS, 0, 255)).hasMessageContaining("Cannot scan");
+        assertThat(reportedCodes).containsExactly(ErrorCode.CORRUPT_DATA, ErrorCode.CORRUPT_DATA);
     }
 
     @Test
@@ -114,6 +127,12 @@ class RocksDbStoreTest {
                     .as("lengthBytes=%d", lengthBytes)
                     .allMatch(keyspace -> scanKeys(keyspace, 0, 255).equals(List.of(1)));
         }
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
     }
 
     private Path findCheckpointFile(String namePart) throws IOException {

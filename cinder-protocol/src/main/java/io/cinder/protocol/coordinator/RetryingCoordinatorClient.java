@@ -46,8 +46,15 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
     /// Applied at each answer, so a slow one counts for about the next twenty.
     private static final double PEAK_LATENCY_DECAY = 0.95;
-    private static final Set<ErrorCode> RETRIED_CODES =
-            EnumSet.of(ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.TIMEOUT);
+
+    /// A leader whose store fails resigns, and its successor can answer.
+    private static final Set<ErrorCode> RETRIED_CODES = EnumSet.of(
+            ErrorCode.NOT_LEADER,
+            ErrorCode.UNREACHABLE,
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.TIMEOUT,
+            ErrorCode.CORRUPT_DATA,
+            ErrorCode.DISK_FAILURE);
 
     /// @param relayed whether the coordinator at `address` passes requests on to the leader
     private record LeaderRoute(Address address, boolean relayed) {}

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The real state machine and consensus of one coordinator, over an in-memory store.
 public final class SimulatedCoordinator extends SimulatedServer {
-    private record Services(KeyValueStore store, RaftReplicatedLog log, PrometheusRegistry registry) {}
+    private record Services(InMemoryStore store, RaftReplicatedLog log, PrometheusRegistry registry) {}
 
     private final ClusterSettings settings;
     private final Map<String, Address> addressesByName;
@@ -63,6 +63,10 @@ public final class SimulatedCoordinator extends SimulatedServer {
             });
         }
         return hasher.hash();
+    }
+
+    public void corruptKeyspace(KeyValueStore.Keyspace keyspace) {
+        requireNonNull(services).store().corruptKeyspace(keyspace);
     }
 
     /// Makes a leader transfer its leadership, as it does after SIGTERM.

@@ -56,6 +56,22 @@ class CoordinatorGroupTest {
         pushValue(1);
         pushValue(3);
         assertThat(queryValues()).containsExactly("1", "2", "3");
+
+        // With two of five gone, a restart finds too few peers to check its disk.
+        LocalProcess restarted = coordinators.get(3);
+        restarted.kill();
+        restarted.launch();
+        String configFile = restarted.getConfigFile().toString();
+        Waits.waitUntil(
+                "the coordinator accepts the assertion",
+                TestCluster.TIMEOUT,
+                () -> CommandOutput.runCinder("coordinator", "recover", "--disk-is-current", "--config", configFile)
+                                .exitCode()
+                        == 0);
+        waitForLogText(restarted, "An operator asserts");
+        pushValue(3);
+        pushValue(4);
+        assertThat(queryValues()).containsExactly("1", "2", "3", "4");
     }
 
     @Test
