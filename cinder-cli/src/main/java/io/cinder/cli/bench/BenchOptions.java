@@ -119,6 +119,25 @@ final class BenchOptions {
             description = "Disk after kill-node and kill-leader: own, old or empty. Default: ${DEFAULT-VALUE}.")
     DiskState diskState = DiskState.OWN;
 
+    @Option(
+            names = "--days",
+            paramLabel = "COUNT",
+            description = "Day partitions of each batch in reconnect-burst. Default: ${DEFAULT-VALUE}.")
+    int dayCount = 30;
+
+    @Option(
+            names = "--slow-ratio",
+            paramLabel = "RATIO",
+            description =
+                    "Share of gateways in reconnect-burst whose uploads overlap their retries. Default: ${DEFAULT-VALUE}.")
+    double slowRatio;
+
+    @Option(
+            names = "--fault",
+            paramLabel = "FAULT",
+            description = "Fault during reconnect-burst: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    BacklogRun.Fault fault = BacklogRun.Fault.NONE;
+
     @Option(names = "--seed", paramLabel = "NUMBER", description = "Seed of the data; random by default.")
     long seed = new Random().nextInt(Integer.MAX_VALUE);
 
@@ -130,6 +149,8 @@ final class BenchOptions {
                 sizeSpread == 1 || (sizeSpread > 1 && totalBytes == null),
                 "--size-spread=%s must be at least 1, and excludes --total-size",
                 sizeSpread);
+        checkArgument(dayCount > 0, "--days=%s is not positive", dayCount);
+        checkArgument(slowRatio >= 0 && slowRatio < 1, "--slow-ratio=%s must be at least 0 and below 1", slowRatio);
         checkArgument(coldReplicaCount > 0, "--replicas=%s is not positive", coldReplicaCount);
         checkArgument(getClientCount() > 0, "--clients=%s is not positive", clientCount);
         checkArgument(
@@ -147,11 +168,16 @@ final class BenchOptions {
     }
 
     SalesTable.Shape getShape() {
+        return getShape(0);
+    }
+
+    SalesTable.Shape getShape(int partitionCount) {
         return new SalesTable.Shape(
                 requireNonNullElse(bucketCount, scenario.bucketCount),
                 format,
                 Math.toIntExact(requireNonNullElse(batchBytes, scenario.batchBytes)),
-                sizeSpread);
+                sizeSpread,
+                partitionCount);
     }
 
     int getClientCount() {

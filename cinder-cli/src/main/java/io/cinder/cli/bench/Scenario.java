@@ -16,6 +16,7 @@ enum Scenario {
     RETRY_OVERLAP(1, 50_000_000, 30, 0),
     SHORT_TIMEOUT(1, 50_000_000, 30, 0),
     OVERLOAD(32, 1_000_000, 32, 10),
+    RECONNECT_BURST(480, 50_000_000, 32, 10),
     KAFKA(8, 1_000_000, 32, 15),
     FILE_LOAD(16, 1_000_000, 32, 15),
     SOAK(8, 64_000, 32, 1_800),
@@ -50,6 +51,7 @@ enum Scenario {
             case RETRY_OVERLAP -> new RetryScenario(context).runOverlap();
             case SHORT_TIMEOUT -> new RetryScenario(context).runShortTimeout();
             case OVERLOAD -> new OverloadScenario(context).run();
+            case RECONNECT_BURST -> new ReconnectBurstScenario(context).run();
             case KAFKA -> new KafkaScenario(context).run();
             case FILE_LOAD -> new FileLoadScenario(context).run();
             case SOAK -> new SoakScenario(context).run();

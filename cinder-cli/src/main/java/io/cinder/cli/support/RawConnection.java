@@ -57,8 +57,10 @@ final class RawConnection implements AutoCloseable {
         }
         var head = new StringJoiner("\r\n", "", "\r\n\r\n")
                 .add(request.method() + " " + request.target() + " HTTP/1.1")
-                .add("Host: " + url.getAuthority())
-                .add("Authorization: " + authorization);
+                .add("Host: " + url.getAuthority());
+        if (!request.headers().containsKey("Authorization")) {
+            head.add("Authorization: " + authorization);
+        }
         request.headers().forEach((name, value) -> head.add(name + ": " + value));
         if (request.isChunked()) {
             writeFully(encodeText(head.toString()));
@@ -71,12 +73,18 @@ final class RawConnection implements AutoCloseable {
         }
     }
 
-    void finishRequest(RawRequest request, ByteBuffer lastPart) throws IOException {
+    void sendPart(RawRequest request, ByteBuffer part) throws IOException {
         if (request.isChunked()) {
-            writeChunk(lastPart);
-            writeFully(encodeText("0\r\n\r\n"));
+            writeChunk(part);
         } else {
-            writeFully(lastPart);
+            writeFully(part);
+        }
+    }
+
+    void finishRequest(RawRequest request, ByteBuffer lastPart) throws IOException {
+        sendPart(request, lastPart);
+        if (request.isChunked()) {
+            writeFully(encodeText("0\r\n\r\n"));
         }
     }
 

@@ -23,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 /// Unlike the JDK's client, it never repeats a request, can stall or truncate a body at any byte, and writes a native
 /// buffer to the socket from the calling thread, without a copy.
 public final class RawHttpClient implements AutoCloseable {
+    private static final Duration PACING_INTERVAL = Duration.ofMillis(20);
+
     private final URI url;
     private final String authorization;
     private final @Nullable SSLContext tlsContext;
     private final Queue<RawConnection> idleConnections = new ConcurrentLinkedQueue<>();
+
+    private interface Upload {
+        /// Returns false if it truncated the request.
+        boolean writeRequest(RawConnection connection, ByteBuffer body) throws IOException;
+    }
 
     public RawHttpClient(URI url, String authorization) {
         this(url, authorization, null);
@@ -59,21 +66,42 @@ public final class RawHttpClient implements AutoCloseable {
     /// Sends the first `prefixBytes` of the body and calls `shouldContinue`, which may block to stall the upload.
     public RawResponse sendInTwoParts(
             RawRequest request, int prefixBytes, BooleanSupplier shouldContinue, Duration timeout) {
+        return runExchange(request, timeout, (connection, body) -> {
+            connection.startRequest(request, authorization, body.slice(0, prefixBytes));
+            if (!shouldContinue.getAsBoolean()) {
+                connection.truncateRequest();
+                return false;
+            }
+            connection.finishRequest(request, body.position(prefixBytes));
+            return true;
+        });
+    }
+
+    /// Sends the body as over a slow link, on which it needs `uploadTime` if the server reads without a pause.
+    public RawResponse sendSlowly(RawRequest request, Duration uploadTime, Duration timeout) {
+        return runExchange(request, timeout, (connection, body) -> {
+            int partBytes = (int) Math.ceilDiv(body.remaining(), 1 + uploadTime.dividedBy(PACING_INTERVAL));
+            connection.startRequest(request, authorization, body.slice(0, 0));
+            while (body.remaining() > partBytes) {
+                connection.sendPart(request, body.slice(body.position(), partBytes));
+                body.position(body.position() + partBytes);
+                Waits.sleepFor(PACING_INTERVAL);
+            }
+            connection.finishRequest(request, body);
+            return true;
+        });
+    }
+
+    private RawResponse runExchange(RawRequest request, Duration timeout, Upload upload) {
         RawConnection connection = acquireConnection();
         // A blocking write has no timeout of its own; closing the socket ends it.
         ScheduledFuture<?> timer =
                 ForkJoinPool.commonPool().schedule(connection::close, timeout.toNanos(), TimeUnit.NANOSECONDS);
-        ByteBuffer body = request.body().slice();
         boolean reusable = false;
         try {
-            connection.startRequest(request, authorization, body.slice(0, prefixBytes));
-            if (!shouldContinue.getAsBoolean()) {
-                connection.truncateRequest();
-                return connection.readResponse();
-            }
-            connection.finishRequest(request, body.position(prefixBytes));
+            boolean isComplete = upload.writeRequest(connection, request.body().slice());
             RawResponse response = connection.readResponse();
-            reusable = connection.isOpen();
+            reusable = isComplete && connection.isOpen();
             return response;
         } catch (IOException failure) {
             // The process has probably stopped, so its other connections would fail too.

@@ -12,6 +12,8 @@ final class BatchTotals {
     private final long[] categoryRowCounts = new long[Products.CATEGORIES.size()];
     private final long[] categoryCents = new long[Products.CATEGORIES.size()];
 
+    private final List<BatchTotals> days = new ArrayList<>();
+
     record Contribution(int groupKey, long rowCount, long amountCents) {}
 
     void addRow(int storeId, int productRank, int categoryIndex, int amountCents) {
@@ -22,6 +24,14 @@ final class BatchTotals {
         } else if (storeId == DashboardQuery.LARGEST_STORE_ID) {
             largestStoreRows.add(new Contribution(productRank, 1, amountCents));
         }
+    }
+
+    /// Returns the totals of one partition, which only the batches of a partitioned table have.
+    synchronized BatchTotals getDay(int dayIndex) {
+        while (days.size() <= dayIndex) {
+            days.add(new BatchTotals());
+        }
+        return days.get(dayIndex);
     }
 
     long getRowCount() {

@@ -67,6 +67,16 @@ public final class CheckedPush implements AutoCloseable {
         return checkResponse(database.getNode(nodeIndex).sendInTwoParts(request, prefixBytes, shouldContinue, timeout));
     }
 
+    /// Spreads the body over `uploadTime`.
+    public RawResponse sendSlowAttempt(int nodeIndex, Duration uploadTime, Duration timeout) {
+        attemptCount.incrementAndGet();
+        return checkResponse(database.getNode(nodeIndex).sendSlowly(request, uploadTime, timeout));
+    }
+
+    public int getBodyBytes() {
+        return request.body().remaining();
+    }
+
     /// Sends the whole body and disconnects, as a client does whose timeout expires before the answer.
     public void sendAndDisconnect(int nodeIndex) {
         attemptCount.incrementAndGet();

@@ -13,6 +13,20 @@ public record RequestSamples(List<RequestSample> samples) {
                 .toList());
     }
 
+    /// Selects the requests that were answered in the interval.
+    public RequestSamples selectEnded(long startNanos, long endNanos) {
+        return new RequestSamples(samples.stream()
+                .filter(sample -> sample.endNanos() >= startNanos && sample.endNanos() <= endNanos)
+                .toList());
+    }
+
+    /// Selects the requests that became due in the interval.
+    public RequestSamples selectScheduled(long startNanos, long endNanos) {
+        return new RequestSamples(samples.stream()
+                .filter(sample -> sample.scheduledNanos() >= startNanos && sample.scheduledNanos() < endNanos)
+                .toList());
+    }
+
     /// Selects the last attempt of each request that was retried.
     public RequestSamples selectFinalRetries() {
         return new RequestSamples(samples.stream()

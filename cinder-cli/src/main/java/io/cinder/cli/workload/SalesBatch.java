@@ -1,20 +1,20 @@
 package io.cinder.cli.workload;
 
 import java.nio.ByteBuffer;
-import java.util.Queue;
+import java.util.function.Consumer;
 
 /// A generated batch. Closing it returns its body's memory to the generator.
 public final class SalesBatch implements AutoCloseable {
     private final long index;
     private final ByteBuffer body;
     private final BatchTotals totals;
-    private final Queue<ByteBuffer> freeBuffers;
+    private final Consumer<ByteBuffer> onClose;
 
-    SalesBatch(long index, ByteBuffer body, BatchTotals totals, Queue<ByteBuffer> freeBuffers) {
+    SalesBatch(long index, ByteBuffer body, BatchTotals totals, Consumer<ByteBuffer> onClose) {
         this.index = index;
         this.body = body;
         this.totals = totals;
-        this.freeBuffers = freeBuffers;
+        this.onClose = onClose;
     }
 
     public long getIndex() {
@@ -31,6 +31,6 @@ public final class SalesBatch implements AutoCloseable {
 
     @Override
     public void close() {
-        freeBuffers.add(body);
+        onClose.accept(body);
     }
 }

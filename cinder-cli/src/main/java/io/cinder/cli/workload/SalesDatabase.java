@@ -14,12 +14,14 @@ public final class SalesDatabase implements AutoCloseable {
     private static final int MAX_KEPT_WRONG_ANSWERS = 20;
 
     private final String name = "sales_" + Long.toHexString(new Random().nextLong());
+    private final ClientConfig config;
     private final CinderClient client;
     private final List<RawHttpClient> nodes;
     private final List<String> wrongAnswers = new ArrayList<>();
     private int wrongAnswerCount;
 
     public SalesDatabase(ClientConfig config) {
+        this.config = config;
         nodes = config.nodeUrls().stream()
                 .map(url -> new RawHttpClient(url, config))
                 .toList();
@@ -29,15 +31,23 @@ public final class SalesDatabase implements AutoCloseable {
 
     public SalesTable createTable(String tableName, SalesTable.Shape shape, long seed) {
         client.executeQuery(name, """
-                CREATE TABLE IF NOT EXISTS %s (%s) DUPLICATE KEY (store_id, sku, sold_at)
+                CREATE TABLE IF NOT EXISTS %s (%s) DUPLICATE KEY (store_id, sku, sold_at) %s
                 DISTRIBUTED BY HASH (receipt_id) BUCKETS %d PROPERTIES ("replication_num" = "%d")
                 """.formatted(
-                        tableName, SalesColumn.formatDefinitions(), shape.bucketCount(), getReplicaCount()));
+                        tableName,
+                        SalesColumn.formatDefinitions(),
+                        shape.dayCount() == 0 ? "" : "PARTITION BY date_trunc('day', sale_date)",
+                        shape.bucketCount(),
+                        getReplicaCount()));
         return new SalesTable(this, tableName, shape, seed);
     }
 
     public String getName() {
         return name;
+    }
+
+    public String getAuthorization() {
+        return config.formatAuthorization();
     }
 
     public CinderClient getClient() {

@@ -4,9 +4,11 @@ import static io.cinder.cli.workload.SalesRowWriter.encodeText;
 
 import io.cinder.cli.workload.SalesRowWriter.ShortText;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,7 +28,7 @@ public final class SalesGenerator {
     private static final int[] QUANTITIES = {1, 1, 1, 1, 2, 2, 3, 6};
     private static final ShortText SKU_PREFIX = encodeText(Products.SKU_PREFIX);
     private static final ShortText PROMOTION_PREFIX = encodeText("PROMO");
-    private static final ShortText SALE_DATE = encodeText("2027-01-08");
+    private static final LocalDate LAST_SALE_DATE = LocalDate.of(2027, 1, 8);
     private static final int MAX_RECEIPT_LINE_COUNT = 12;
     private static final int REGISTER_COUNT = 24;
     private static final int PROMOTION_COUNT = 200;
@@ -43,20 +45,35 @@ public final class SalesGenerator {
     private final double sizeSpread;
     private final long[] firstReceiptIds;
     private final long firstBatchSeed;
+    private final boolean isPartitioned;
+    private final ShortText[] saleDates;
+    private final ZipfSampler days;
 
     /// Native buffers reach a socket without a copy. There are as many as were ever in use at once.
     private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
 
     private record Receipt(
-            long id, int storeId, int secondOfDay, int registerId, ShortText paymentType, int customerId) {}
+            long id,
+            int dayIndex,
+            int storeId,
+            int secondOfDay,
+            int registerId,
+            ShortText paymentType,
+            int customerId) {}
 
     /// @param batchBytes a batch ends with the first row that reaches this size
     public SalesGenerator(long seed, BodyFormat format, int batchBytes) {
-        this(seed, format, batchBytes, 1);
+        this(seed, format, batchBytes, 1, 0);
     }
 
     /// @param sizeSpread sizes are log-uniform from `batchBytes / sizeSpread` to `batchBytes`
-    SalesGenerator(long seed, BodyFormat format, int batchBytes, double sizeSpread) {
+    /// @param dayCount the day partitions of the table; 0 if it is not partitioned
+    SalesGenerator(long seed, BodyFormat format, int batchBytes, double sizeSpread, int dayCount) {
+        isPartitioned = dayCount > 0;
+        saleDates = IntStream.range(0, Math.max(1, dayCount))
+                .mapToObj(dayIndex -> encodeText(formatSaleDate(dayIndex)))
+                .toArray(ShortText[]::new);
+        days = new ZipfSampler(saleDates.length);
         this.sizeSpread = sizeSpread;
         this.format = format;
         this.batchBytes = batchBytes;
@@ -72,7 +89,22 @@ public final class SalesGenerator {
                 reused != null ? reused.clear() : ByteBuffer.allocateDirect(batchBytes + SalesRowWriter.MAX_ROW_BYTES);
         var totals = new BatchTotals();
         writeBatch(batchIndex, body, totals);
-        return new SalesBatch(batchIndex, body.flip(), totals, freeBuffers);
+        return new SalesBatch(batchIndex, body.flip(), totals, freeBuffers::add);
+    }
+
+    /// Returns a batch of `sizeBytes` with the sales of the last day.
+    public SalesBatch generateLiveBatch(long batchIndex, int sizeBytes) {
+        return generateSizedBatch(batchIndex, sizeBytes, _ -> 0);
+    }
+
+    /// Returns a batch of `sizeBytes` with the sales of all days, of which recent ones are the most frequent.
+    public SalesBatch generateLateBatch(long batchIndex, int sizeBytes) {
+        return generateSizedBatch(batchIndex, sizeBytes, days::drawRank);
+    }
+
+    /// @param dayIndex counts back from the last day
+    static String formatSaleDate(int dayIndex) {
+        return LAST_SALE_DATE.minusDays(dayIndex).toString();
     }
 
     /// Returns one batch with the rows of the first `batchCount` batches.
@@ -81,17 +113,39 @@ public final class SalesGenerator {
                 ByteBuffer.allocateDirect(Math.multiplyExact(batchCount, batchBytes + SalesRowWriter.MAX_ROW_BYTES));
         var totals = new BatchTotals();
         IntStream.range(0, batchCount).forEach(batchIndex -> writeBatch(batchIndex, body, totals));
-        return new SalesBatch(0, body.flip(), totals, freeBuffers);
+        return new SalesBatch(0, body.flip(), totals, freeBuffers::add);
+    }
+
+    private SalesBatch generateSizedBatch(long batchIndex, int sizeBytes, ToIntFunction<SplittableRandom> drawDay) {
+        ByteBuffer body = ByteBuffer.allocateDirect(sizeBytes + SalesRowWriter.MAX_ROW_BYTES);
+        var totals = new BatchTotals();
+        writeRows(batchIndex, createRandom(batchIndex), sizeBytes, drawDay, body, totals);
+        return new SalesBatch(batchIndex, body.flip(), totals, _ -> {});
+    }
+
+    private SplittableRandom createRandom(long batchIndex) {
+        return new SplittableRandom(firstBatchSeed + batchIndex).split();
     }
 
     private void writeBatch(long batchIndex, ByteBuffer body, BatchTotals totals) {
-        var random = new SplittableRandom(firstBatchSeed + batchIndex).split();
+        SplittableRandom random = createRandom(batchIndex);
+        int sizeBytes = (int) Math.ceil(batchBytes / Math.pow(sizeSpread, random.nextDouble()));
+        writeRows(batchIndex, random, sizeBytes, _ -> 0, body, totals);
+    }
+
+    private void writeRows(
+            long batchIndex,
+            SplittableRandom random,
+            int sizeBytes,
+            ToIntFunction<SplittableRandom> drawDay,
+            ByteBuffer body,
+            BatchTotals totals) {
         var writer = new SalesRowWriter(body, format);
-        int endPosition = body.position() + (int) Math.ceil(batchBytes / Math.pow(sizeSpread, random.nextDouble()));
+        int endPosition = body.position() + sizeBytes;
         long receiptId = firstReceiptIds[(int) (batchIndex % SOURCE_COUNT)]
                 + batchIndex / SOURCE_COUNT * Math.ceilDiv(batchBytes, format.getMeanReceiptBytes());
         while (writer.getPosition() < endPosition) {
-            Receipt receipt = drawReceipt(receiptId++, random);
+            Receipt receipt = drawReceipt(receiptId++, drawDay.applyAsInt(random), random);
             int lineCount = 1 + random.nextInt(MAX_RECEIPT_LINE_COUNT);
             for (int lineNumber = 1; lineNumber <= lineCount && writer.getPosition() < endPosition; lineNumber++) {
                 writeRow(receipt, lineNumber, random, writer, totals);
@@ -100,7 +154,7 @@ public final class SalesGenerator {
         writer.flush();
     }
 
-    private static Receipt drawReceipt(long id, SplittableRandom random) {
+    private static Receipt drawReceipt(long id, int dayIndex, SplittableRandom random) {
         int secondOfDay = OPENING_SECOND
                 + (int) ((id / RECEIPTS_PER_SECOND + random.nextInt(MAX_CLOCK_SKEW_SECONDS)) % OPEN_SECONDS);
         int customerId = random.nextDouble() < KNOWN_CUSTOMER_PROBABILITY
@@ -108,6 +162,7 @@ public final class SalesGenerator {
                 : UNKNOWN_CUSTOMER;
         return new Receipt(
                 id,
+                dayIndex,
                 1 + STORES.drawRank(random),
                 secondOfDay,
                 1 + random.nextInt(REGISTER_COUNT),
@@ -115,7 +170,7 @@ public final class SalesGenerator {
                 customerId);
     }
 
-    private static void writeRow(
+    private void writeRow(
             Receipt receipt, int lineNumber, SplittableRandom random, SalesRowWriter writer, BatchTotals totals) {
         int productRank = PRODUCTS.drawRank(random);
         int skuNumber = Products.getSkuNumber(productRank);
@@ -123,6 +178,10 @@ public final class SalesGenerator {
         int priceCents = Products.getPriceCents(skuNumber);
         int quantity = QUANTITIES[random.nextInt(QUANTITIES.length)];
         totals.addRow(receipt.storeId(), productRank, categoryIndex, priceCents * quantity);
+        if (isPartitioned) {
+            totals.getDay(receipt.dayIndex())
+                    .addRow(receipt.storeId(), productRank, categoryIndex, priceCents * quantity);
+        }
 
         writer.startField().putNumber(receipt.storeId());
         writer.startField()
@@ -130,8 +189,8 @@ public final class SalesGenerator {
                 .putText(SKU_PREFIX)
                 .putDigits(skuNumber, Products.SKU_DIGIT_COUNT)
                 .putQuote();
-        writeDateTime(receipt.secondOfDay(), writer.startField());
-        writer.startField().putString(SALE_DATE);
+        writeDateTime(saleDates[receipt.dayIndex()], receipt.secondOfDay(), writer.startField());
+        writer.startField().putString(saleDates[receipt.dayIndex()]);
         writer.startField().putNumber(receipt.id());
         writer.startField().putNumber(lineNumber);
         writer.startField().putNumber(receipt.registerId());
@@ -157,8 +216,8 @@ public final class SalesGenerator {
         writer.endRow();
     }
 
-    private static void writeDateTime(int secondOfDay, SalesRowWriter writer) {
-        writer.putQuote().putText(SALE_DATE).putCharacter(' ');
+    private static void writeDateTime(ShortText date, int secondOfDay, SalesRowWriter writer) {
+        writer.putQuote().putText(date).putCharacter(' ');
         writer.putDigits(secondOfDay / 3600, 2).putCharacter(':');
         writer.putDigits(secondOfDay / 60 % 60, 2).putCharacter(':');
         writer.putDigits(secondOfDay % 60, 2).putQuote();

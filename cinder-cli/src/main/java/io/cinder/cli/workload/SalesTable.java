@@ -7,10 +7,12 @@ import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RawResponse;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// A table of generated sales, which checks each query's answer against the batches that were pushed. Thread-safe.
 public final class SalesTable {
@@ -24,11 +26,13 @@ public final class SalesTable {
     private final AtomicLong batchCount = new AtomicLong();
     private final Map<DashboardQuery, AnswerChecker> checkers =
             Maps.toMap(EnumSet.allOf(DashboardQuery.class), AnswerChecker::new);
+    private final List<AnswerChecker> dayCheckers;
 
     /// @param sizeSpread the ratio of the largest batch size, `batchBytes`, to the smallest
-    public record Shape(int bucketCount, BodyFormat format, int batchBytes, double sizeSpread) {
+    /// @param dayCount the day partitions; 0 for a table without partitions
+    public record Shape(int bucketCount, BodyFormat format, int batchBytes, double sizeSpread, int dayCount) {
         public Shape(int bucketCount, BodyFormat format, int batchBytes) {
-            this(bucketCount, format, batchBytes, 1);
+            this(bucketCount, format, batchBytes, 1, 0);
         }
     }
 
@@ -36,7 +40,10 @@ public final class SalesTable {
         this.database = database;
         this.name = name;
         this.shape = shape;
-        generator = new SalesGenerator(seed, shape.format(), shape.batchBytes(), shape.sizeSpread());
+        generator = new SalesGenerator(seed, shape.format(), shape.batchBytes(), shape.sizeSpread(), shape.dayCount());
+        dayCheckers = Stream.generate(() -> new AnswerChecker(DashboardQuery.CATEGORY_TOTALS))
+                .limit(shape.dayCount())
+                .toList();
     }
 
     public SalesGenerator getGenerator() {
@@ -48,24 +55,54 @@ public final class SalesTable {
     }
 
     public CheckedPush preparePush(SalesBatch batch) {
-        recordSent(batch.getTotals());
-        RawRequest request = RawRequest.ofPush(database.getName(), name, name + "-" + batch.getIndex(), batch.getBody())
+        return createPush(batch, createRequest(batch, batch.getIndex()));
+    }
+
+    /// Prepares a push of `batch` under a new label, so that many pushes can share the memory of one body.
+    ///
+    /// @param authorization the value of the `Authorization` header
+    public CheckedPush prepareCopy(SalesBatch batch, String authorization) {
+        return createPush(
+                batch, createRequest(batch, batchCount.getAndIncrement()).withHeader("Authorization", authorization));
+    }
+
+    private RawRequest createRequest(SalesBatch batch, long labelNumber) {
+        return RawRequest.ofPush(database.getName(), name, name + "-" + labelNumber, batch.getBody())
                 .withHeader("format", shape.format().getOptionValue());
+    }
+
+    private CheckedPush createPush(SalesBatch batch, RawRequest request) {
+        recordSent(batch.getTotals());
         return new CheckedPush(database, batch, request, () -> recordAcknowledged(batch.getTotals()));
     }
 
     /// Sends a query once, and checks its answer if there is one.
     public RawResponse sendQuery(DashboardQuery query, int nodeIndex, OptionalInt replicaNumber, Duration timeout) {
-        RawRequest request = RawRequest.ofSql(database.getName(), query.formatSql(name));
-        AnswerChecker.GroupTotals lowerBound = getChecker(query).copyLowerBound();
+        return sendCheckedSql(query.formatSql(name), getChecker(query), nodeIndex, replicaNumber, timeout);
+    }
+
+    /// Like [#sendQuery], for the category totals of one partition.
+    public RawResponse sendDayQuery(int dayIndex, int nodeIndex, Duration timeout) {
+        String source = "%s WHERE sale_date = '%s'".formatted(name, SalesGenerator.formatSaleDate(dayIndex));
+        return sendCheckedSql(
+                DashboardQuery.CATEGORY_TOTALS.formatSql(source),
+                dayCheckers.get(dayIndex),
+                nodeIndex,
+                OptionalInt.empty(),
+                timeout);
+    }
+
+    private RawResponse sendCheckedSql(
+            String sql, AnswerChecker checker, int nodeIndex, OptionalInt replicaNumber, Duration timeout) {
+        RawRequest request = RawRequest.ofSql(database.getName(), sql);
+        AnswerChecker.GroupTotals lowerBound = checker.copyLowerBound();
         RawResponse response = database.getNode(nodeIndex)
                 .sendRequest(
                         replicaNumber.isPresent() ? request.withReplica(replicaNumber.getAsInt()) : request, timeout);
         if (response.hasSucceeded()) {
-            getChecker(query)
-                    .findError(response.parseJson().path("rows"), lowerBound)
-                    .ifPresent(error -> database.recordWrongAnswer("query=%s, table=%s, nodeIndex=%d, replica=%s: %s"
-                            .formatted(query, name, nodeIndex, replicaNumber, error)));
+            checker.findError(response.parseJson().path("rows"), lowerBound)
+                    .ifPresent(error -> database.recordWrongAnswer(
+                            "sql=%s, nodeIndex=%d, replica=%s: %s".formatted(sql, nodeIndex, replicaNumber, error)));
         }
         return response;
     }
@@ -93,10 +130,16 @@ public final class SalesTable {
 
     void recordSent(BatchTotals totals) {
         checkers.values().forEach(checker -> checker.recordSent(totals));
+        for (int dayIndex = 0; dayIndex < dayCheckers.size(); dayIndex++) {
+            dayCheckers.get(dayIndex).recordSent(totals.getDay(dayIndex));
+        }
     }
 
     void recordAcknowledged(BatchTotals totals) {
         checkers.values().forEach(checker -> checker.recordAcknowledged(totals));
+        for (int dayIndex = 0; dayIndex < dayCheckers.size(); dayIndex++) {
+            dayCheckers.get(dayIndex).recordAcknowledged(totals.getDay(dayIndex));
+        }
     }
 
     int getBatchBytes() {

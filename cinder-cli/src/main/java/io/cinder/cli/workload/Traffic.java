@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /// Streams of pushes and queries on a [SalesTable], each request on its own virtual thread. One thread controls it.
 public final class Traffic implements AutoCloseable {
@@ -76,6 +77,26 @@ public final class Traffic implements AutoCloseable {
                 maxInFlightCount,
                 (scheduledNanos, sequenceNumber) -> sendPush(
                         table.prepareNextPush(), scheduledNanos + leadTime.toNanos(), selectNode(sequenceNumber))));
+    }
+
+    /// Starts the pushes that `preparePush` gives, at a fixed rate.
+    public void startOpenLoopPushes(double pushesPerSecond, Supplier<CheckedPush> preparePush) {
+        streams.startTask(() -> runSchedule(
+                pushesPerSecond,
+                Long.MAX_VALUE,
+                MAX_IN_FLIGHT_COUNT,
+                (scheduledNanos, sequenceNumber) ->
+                        sendPush(preparePush.get(), scheduledNanos, selectNode(sequenceNumber))));
+    }
+
+    /// Starts queries for the category totals of one of the last `dayCount` days.
+    public void startDayQueries(double queriesPerSecond, int dayCount) {
+        scheduleQueries(
+                queriesPerSecond,
+                (_, sequenceNumber) -> table.sendDayQuery(
+                        ThreadLocalRandom.current().nextInt(dayCount),
+                        selectQueryNode(sequenceNumber),
+                        config.requestTimeout()));
     }
 
     public void startQueries(double queriesPerSecond) {
