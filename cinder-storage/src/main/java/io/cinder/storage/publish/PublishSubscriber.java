@@ -6,6 +6,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.publish.PollPublishes;
@@ -18,9 +19,7 @@ import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
 import io.cinder.storage.replica.LocalStorage;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -55,8 +54,8 @@ public final class PublishSubscriber {
     private final Applier applier;
     private final IntSupplier nodeCount;
     private final CompletableFuture<Void> firstSynchronization = new CompletableFuture<>();
-    /// The coordinators with an unanswered poll in the current round.
-    private final Set<Address> polledCoordinators = new HashSet<>();
+    /// The polls of the current round.
+    private final HedgedAttempts<Address> polls;
     private Phase phase = Phase.SYNCHRONIZING;
     /// Increases with each change of phase, which makes the responses to earlier requests obsolete.
     private long phaseNumber;
@@ -100,6 +99,7 @@ public final class PublishSubscriber {
         this.context = context;
         this.scheduler = context.environment().scheduler();
         this.applier = applier;
+        this.polls = new HedgedAttempts<>(scheduler);
     }
 
     /// Completes once the node's assignments are applied. It retries until a leader answers.
@@ -143,7 +143,7 @@ public final class PublishSubscriber {
 
     private void enterPhase(Phase nextPhase) {
         timer.cancel();
-        polledCoordinators.clear();
+        polls.discardAll();
         phase = nextPhase;
         phaseNumber++;
     }
@@ -244,32 +244,34 @@ public final class PublishSubscriber {
     }
 
     private void scheduleHedge() {
-        timer = scheduler.schedule(HEDGE_DELAY, () -> {
+        polls.scheduleHedge(HEDGE_DELAY, () -> {
             scheduleHedge();
             pollAllCoordinators();
         });
     }
 
     private void pollCoordinator(Address address) {
-        if (phase != Phase.POLLING || !polledCoordinators.add(address)) {
+        if (phase != Phase.POLLING) {
             return;
         }
         var request =
                 new PollPublishes(context.incarnation().nodeId(), appliedIndex, MAX_POLL_WAIT, context.clusterEpoch());
-        addPhaseCallback(
-                context.rpc().call(address, request, POLL_TIMEOUT),
+        polls.startAttempt(
+                address,
+                () -> context.rpc().call(address, request, POLL_TIMEOUT),
                 response -> {
                     switch (response) {
                         case PollPublishes.Events events -> applyEvents(address, events);
                         case PollPublishes.Truncated _ -> readAssignments();
                     }
                 },
-                _ -> polledCoordinators.remove(address));
+                // The next hedge asks again.
+                _ -> {});
     }
 
     private void applyEvents(Address source, PollPublishes.Events response) {
         if (response.throughIndex() <= appliedIndex) {
-            polledCoordinators.remove(source);
+
             pollCoordinator(source);
             return;
         }

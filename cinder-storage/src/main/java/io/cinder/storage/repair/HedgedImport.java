@@ -1,7 +1,7 @@
 package io.cinder.storage.repair;
 
 import io.cinder.core.id.NodeId;
-import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.storage.replica.LocalStorage;
@@ -29,13 +29,15 @@ final class HedgedImport {
     private final List<NodeId> unusedNodeIds;
     private final List<RowsetImporter> importers = new ArrayList<>();
     private final CompletableFuture<Long> result = new CompletableFuture<>();
-    private int runningCount;
+    private final HedgedAttempts<Integer> attempts;
+    private int attemptCount;
 
     HedgedImport(LocalStorage storage, PeerClient peers, Replica replica, FetchVersions request) {
         this.storage = storage;
         this.peers = peers;
         this.replica = replica;
         this.request = request;
+        this.attempts = new HedgedAttempts<>(storage.getScheduler());
         this.unusedNodeIds = new ArrayList<>(replica.getPeerNodeIds());
     }
 
@@ -46,34 +48,47 @@ final class HedgedImport {
     }
 
     private void startAttempt() {
-        runningCount++;
-        CompletableFuture<Long> attempt = peers.callAnyPeer(
-                        unusedNodeIds, request, response -> !response.rowsets().isEmpty())
-                .thenCompose(response -> response.isEmpty() || result.isDone()
-                        ? CompletableFuture.completedFuture(0L)
-                        : importResponse(response.get()));
-        Futures.addCallback(
-                attempt,
-                storage.getScheduler(),
+        attempts.startAttempt(
+                attemptCount++,
+                this::importFromAnyPeer,
                 importedBytes -> {
-                    if (--runningCount == 0 || importedBytes > 0) {
-                        importers.forEach(importer -> importer.getCopier().cancel());
+                    if (importedBytes > 0 || attempts.getPendingKeys().isEmpty()) {
+                        cancelAttempts();
                         result.complete(importedBytes);
                     }
                 },
                 failure -> {
-                    if (--runningCount == 0) {
+                    if (attempts.getPendingKeys().isEmpty()) {
+                        cancelAttempts();
                         result.completeExceptionally(failure);
                     }
                 });
+    }
+
+    private void cancelAttempts() {
+        attempts.discardAll();
+        importers.forEach(importer -> importer.getCopier().cancel());
+    }
+
+    private CompletableFuture<Long> importFromAnyPeer() {
+        return peers.callAnyPeer(
+                        unusedNodeIds, request, response -> !response.rowsets().isEmpty())
+                .thenCompose(response -> response.isEmpty() || result.isDone()
+                        ? CompletableFuture.completedFuture(0L)
+                        : importResponse(response.get()));
     }
 
     private CompletableFuture<Long> importResponse(FetchVersions.Response response) {
         unusedNodeIds.remove(response.source().nodeId());
         var importer = new RowsetImporter(
                 storage, peers, replica, response, request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND);
+        Duration hedgeDelay = request.urgent() ? URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY;
         importer.getCopier()
-                .setStallListener(request.urgent() ? URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY, this::startAttempt);
+                .setRequestListener(range -> attempts.scheduleHedge(hedgeDelay, () -> {
+                    if (!range.isDone()) {
+                        startAttempt();
+                    }
+                }));
         importers.add(importer);
         return importer.importRowsets();
     }

@@ -3,10 +3,10 @@ package io.cinder.storage.repair;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import io.cinder.core.runtime.Cancellable;
-import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,11 +14,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -33,20 +30,33 @@ public final class PeerClient {
 
     private final NodeContext context;
     private final Scheduler scheduler;
-    /// The peers whose last request failed or needed a hedge. They are asked last.
-    private final Set<NodeId> slowNodeIds = new HashSet<>();
+    private final PeerHealth health;
 
     public PeerClient(NodeContext context) {
         this.context = context;
+        this.health = context.peerHealth();
         this.scheduler = context.environment().scheduler();
     }
 
     public <R> CompletableFuture<R> callPeer(NodeId nodeId, Request<R> request, Duration timeout) {
+        long requestNanos = scheduler.getNanoTime();
         return context.metadata()
                 .findCachedNode(nodeId)
                 .map(node -> context.rpc().call(node.address(), request, timeout))
                 .orElseGet(() -> CompletableFuture.failedFuture(
-                        new CinderException(ErrorCode.UNREACHABLE, "No address is known for nodeId=" + nodeId)));
+                        new CinderException(ErrorCode.UNREACHABLE, "No address is known for nodeId=" + nodeId)))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        health.recordResponse(nodeId, requestNanos);
+                    } else if (isOutage(CinderException.from(failure))) {
+                        health.suspectNode(nodeId);
+                    }
+                });
+    }
+
+    /// Returns whether the peer gave no answer, so that it may still have what was requested.
+    public static boolean isOutage(CinderException failure) {
+        return failure.getCode() == ErrorCode.TIMEOUT || failure.getCode() == ErrorCode.UNREACHABLE;
     }
 
     /// Returns the first response that satisfies `isUseful`, or nothing if no peer gives one. It does not fail.
@@ -54,7 +64,7 @@ public final class PeerClient {
         List<NodeId> peers = new ArrayList<>(nodeIds);
         peers.remove(context.incarnation().nodeId());
         Collections.shuffle(peers, context.environment().random());
-        peers.sort(Comparator.comparing(slowNodeIds::contains));
+        peers.sort(Comparator.comparing(health::getStatus));
         var call = new HedgedCall<>(peers, request, isUseful);
         call.callNextPeer();
         return call.result;
@@ -64,11 +74,10 @@ public final class PeerClient {
         private final Deque<NodeId> remainingPeers;
         private final Request<R> request;
         private final Predicate<R> isUseful;
-        private final Set<NodeId> awaitedPeers = new LinkedHashSet<>();
+        private final HedgedAttempts<NodeId> attempts = new HedgedAttempts<>(scheduler);
         private final List<NodeId> answeredPeers = new ArrayList<>();
         private final CompletableFuture<Optional<R>> result = new CompletableFuture<>();
         private final long deadlineNanos = scheduler.getNanoTime() + HEDGED_CALL_TIMEOUT.toNanos();
-        private Cancellable timer = () -> {};
 
         HedgedCall(List<NodeId> peers, Request<R> request, Predicate<R> isUseful) {
             this.remainingPeers = new ArrayDeque<>(peers);
@@ -77,14 +86,13 @@ public final class PeerClient {
         }
 
         void callNextPeer() {
-            timer.cancel();
             NodeId peer = remainingPeers.poll();
             if (peer != null) {
                 sendRequest(peer);
-            } else if (awaitedPeers.isEmpty() || scheduler.getNanoTime() - deadlineNanos >= 0) {
-                result.complete(Optional.empty());
+            } else if (attempts.getPendingKeys().isEmpty() || scheduler.getNanoTime() - deadlineNanos >= 0) {
+                completeCall(Optional.empty());
             } else {
-                timer = scheduler.schedule(REPEAT_DELAY, () -> {
+                attempts.scheduleHedge(REPEAT_DELAY, () -> {
                     remainingPeers.addAll(answeredPeers);
                     answeredPeers.clear();
                     callNextPeer();
@@ -93,33 +101,32 @@ public final class PeerClient {
         }
 
         private void sendRequest(NodeId peer) {
-            awaitedPeers.add(peer);
-            timer = scheduler.schedule(HEDGE_DELAY, () -> {
-                slowNodeIds.addAll(awaitedPeers);
-                callNextPeer();
-            });
-            Futures.addCallback(
-                    callPeer(peer, request, HEDGED_CALL_TIMEOUT),
-                    scheduler,
+            List<NodeId> earlierPeers = List.copyOf(attempts.getPendingKeys());
+            attempts.scheduleHedge(HEDGE_DELAY, this::callNextPeer);
+            attempts.startAttempt(
+                    peer,
+                    () -> callPeer(peer, request, HEDGED_CALL_TIMEOUT),
                     response -> {
-                        slowNodeIds.remove(peer);
-                        handleAnswer(peer, Optional.of(response).filter(isUseful));
+                        if (isUseful.test(response)) {
+                            earlierPeers.stream()
+                                    .filter(attempts.getPendingKeys()::contains)
+                                    .forEach(health::suspectNode);
+                            completeCall(Optional.of(response));
+                        } else {
+                            skipPeer(peer);
+                        }
                     },
-                    _ -> {
-                        slowNodeIds.add(peer);
-                        handleAnswer(peer, Optional.empty());
-                    });
+                    _ -> skipPeer(peer));
         }
 
-        private void handleAnswer(NodeId peer, Optional<R> response) {
-            awaitedPeers.remove(peer);
+        private void skipPeer(NodeId peer) {
             answeredPeers.add(peer);
-            if (response.isPresent()) {
-                timer.cancel();
-                result.complete(response);
-            } else if (!result.isDone()) {
-                callNextPeer();
-            }
+            callNextPeer();
+        }
+
+        private void completeCall(Optional<R> response) {
+            attempts.discardAll();
+            result.complete(response);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.cinder.storage.repair;
 
-import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.ReadSegmentRange;
@@ -11,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /// Copies segments of one tablet from a peer to local files. It belongs to the event loop, and copies one at a time.
 public final class SegmentCopier {
@@ -21,8 +22,7 @@ public final class SegmentCopier {
     private final PeerClient peers;
     private final SegmentFileWriter writer;
     private final WorkClass workClass;
-    private Duration stallDelay = RANGE_TIMEOUT;
-    private Runnable stallListener = () -> {};
+    private Consumer<Future<?>> requestListener = _ -> {};
     private boolean cancelled;
 
     public SegmentCopier(Environment environment, PeerClient peers, SegmentFileWriter writer, WorkClass workClass) {
@@ -32,16 +32,14 @@ public final class SegmentCopier {
         this.workClass = workClass;
     }
 
-    /// Calls `listener` the first time that the source leaves a range unanswered for `delay`.
-    void setStallListener(Duration delay, Runnable listener) {
-        stallDelay = delay;
-        stallListener = listener;
+    /// Passes the pending response for each range to `listener`.
+    void setRequestListener(Consumer<Future<?>> listener) {
+        requestListener = listener;
     }
 
     /// Makes a copy fail instead of requesting another range.
     void cancel() {
         cancelled = true;
-        stallListener = () -> {};
     }
 
     /// Copies the range of `request` and all later ones, and verifies the checksums of the copy.
@@ -49,25 +47,21 @@ public final class SegmentCopier {
         if (cancelled) {
             return CompletableFuture.failedFuture(new CancellationException("Another peer was faster"));
         }
-        Cancellable stallTimer = environment.scheduler().schedule(stallDelay, () -> {
-            stallListener.run();
-            stallListener = () -> {};
+        var response = peers.callPeer(request.source().nodeId(), request, RANGE_TIMEOUT);
+        requestListener.accept(response);
+        return response.thenCompose(range -> {
+            ReadSegmentRange next = request.skipBytes(range.bytes().remaining());
+            if (next.segmentOffset() == request.location().sizeBytes()) {
+                return storeLastRange(range.bytes());
+            }
+            return environment
+                    .workers()
+                    .submit(workClass, () -> {
+                        writer.write(range.bytes().duplicate());
+                        return next;
+                    })
+                    .thenCompose(this::copySegment);
         });
-        return peers.callPeer(request.source().nodeId(), request, RANGE_TIMEOUT)
-                .whenComplete((_, _) -> stallTimer.cancel())
-                .thenCompose(range -> {
-                    ReadSegmentRange next = request.skipBytes(range.bytes().remaining());
-                    if (next.segmentOffset() == request.location().sizeBytes()) {
-                        return storeLastRange(range.bytes());
-                    }
-                    return environment
-                            .workers()
-                            .submit(workClass, () -> {
-                                writer.write(range.bytes().duplicate());
-                                return next;
-                            })
-                            .thenCompose(this::copySegment);
-                });
     }
 
     private CompletableFuture<StoredSegment> storeLastRange(ByteBuffer bytes) {

@@ -10,8 +10,8 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult;
-import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.checkpoint.Checkpointer;
@@ -21,10 +21,8 @@ import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.replica.LocalStorage;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -40,8 +38,7 @@ public final class PieceMerger {
     private static final int MAX_REMEMBERED_JOB_COUNT = 256;
 
     /// What this incarnation has merged of the newest revision of a job that it has seen.
-    private record JobProgress(
-            long revision, Map<TabletId, TabletManifest> manifests, Set<NodeIncarnation> failingHolders) {}
+    private record JobProgress(long revision, Map<TabletId, TabletManifest> manifests) {}
 
     private final NodeContext context;
     private final LocalStorage storage;
@@ -78,13 +75,13 @@ public final class PieceMerger {
         JobProgress progress = jobs.asMap()
                 .merge(
                         task.transactionId(),
-                        new JobProgress(task.revision(), new HashMap<>(), new HashSet<>()),
+                        new JobProgress(task.revision(), new HashMap<>()),
                         (known, requested) -> requested.revision() > known.revision() ? requested : known);
         CompletableFuture<?> merged = CompletableFuture.allOf();
         for (FileTask.Bucket bucket : task.buckets()) {
             merged = merged.thenCompose(_ -> isMerged(task, progress, bucket)
                     ? CompletableFuture.allOf()
-                    : mergeTablet(task, progress, bucket, arena, isCancelled));
+                    : mergeTablet(task, bucket, arena, isCancelled));
         }
         return merged.thenCompose(_ -> checkpointer.makeStateDurable())
                 .<FileTaskResult>thenApply(_ -> new FileTaskResult.TabletsMerged(task.buckets().stream()
@@ -103,20 +100,12 @@ public final class PieceMerger {
     }
 
     private CompletableFuture<Void> mergeTablet(
-            FileTask.MergeTablets task,
-            JobProgress progress,
-            FileTask.Bucket bucket,
-            SegmentArena arena,
-            BooleanSupplier isCancelled) {
+            FileTask.MergeTablets task, FileTask.Bucket bucket, SegmentArena arena, BooleanSupplier isCancelled) {
         storage.diskMonitor().checkSpaceForFileLoads();
         FileTask.MergedPart merged = bucket.merged();
-        if (merged == null || progress.failingHolders().contains(merged.holder())) {
-            var pieces = new PieceReader(context.incarnation(), peers, progress.failingHolders(), task, bucket.index());
-            return writePart(
-                    task,
-                    bucket,
-                    writer -> new TabletMerge(storage, mergers, task.schema(), pieces, writer, arena, isCancelled)
-                            .start());
+        if (merged == null
+                || context.peerHealth().getStatus(merged.holder().nodeId()) != PeerHealth.Status.RESPONSIVE) {
+            return mergePieces(task, bucket, arena, isCancelled);
         }
         var part = new PartId(task.transactionId(), bucket.tabletId());
         return writePart(
@@ -128,9 +117,17 @@ public final class PieceMerger {
                             "Merging part={} again, because copying it failed: {}",
                             part,
                             CinderException.from(failure).getMessage());
-                    progress.failingHolders().add(merged.holder());
-                    return mergeTablet(task, progress, bucket, arena, isCancelled);
+                    return mergePieces(task, bucket, arena, isCancelled);
                 });
+    }
+
+    private CompletableFuture<Void> mergePieces(
+            FileTask.MergeTablets task, FileTask.Bucket bucket, SegmentArena arena, BooleanSupplier isCancelled) {
+        var pieces = new PieceReader(context, peers, task, bucket.index());
+        return writePart(
+                task,
+                bucket,
+                writer -> new TabletMerge(storage, mergers, task.schema(), pieces, writer, arena, isCancelled).start());
     }
 
     private CompletableFuture<Void> writePart(

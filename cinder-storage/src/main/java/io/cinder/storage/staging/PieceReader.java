@@ -2,11 +2,13 @@ package io.cinder.storage.staging;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.protocol.fileload.FetchPiece;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTask.StagedSplit;
 import io.cinder.protocol.fileload.PieceId;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.repair.PeerClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -14,9 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,9 @@ final class PieceReader {
     /// Hides the round trip of small pieces, and holds at most about 16 MB.
     private static final int PREFETCH_COUNT = 8;
 
-    /// A read may queue behind a holder's own merges. A paused holder costs this once, and is then asked last.
+    /// A read may queue behind a holder's own merges.
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
 
     /// No holder has an intact copy, so the split must run again.
@@ -38,26 +40,19 @@ final class PieceReader {
         }
     }
 
-    private record Fetch(StagedSplit split, PieceId pieceId, CompletableFuture<FetchPiece.Response> response) {}
-
-    private final NodeIncarnation localNode;
+    private final NodeContext context;
     private final PeerClient peers;
-    private final Set<NodeIncarnation> failingHolders;
+
     private final FileTask.MergeTablets task;
     private final int bucketIndex;
     private final Iterator<StagedSplit> splits;
     private final Deque<Fetch> fetches = new ArrayDeque<>();
 
-    /// @param failingHolders shared by the node's readers
-    PieceReader(
-            NodeIncarnation localNode,
-            PeerClient peers,
-            Set<NodeIncarnation> failingHolders,
-            FileTask.MergeTablets task,
-            int bucketIndex) {
-        this.localNode = localNode;
+    PieceReader(NodeContext context, PeerClient peers, FileTask.MergeTablets task, int bucketIndex) {
+
+        this.context = context;
         this.peers = peers;
-        this.failingHolders = failingHolders;
+
         this.task = task;
         this.bucketIndex = bucketIndex;
         this.splits = task.splits().iterator();
@@ -74,41 +69,68 @@ final class PieceReader {
             fetches.add(startFetch(split, new PieceId(split.attemptId(), task.partitionKey(), bucketIndex, 0)));
         }
         Fetch fetch = fetches.remove();
-        return fetch.response().thenApply(response -> {
+        return fetch.response.thenApply(response -> {
             if (response.hasNext()) {
-                fetches.addFirst(startFetch(fetch.split(), fetch.pieceId().getNext()));
+                fetches.addFirst(startFetch(fetch.split, fetch.pieceId.getNext()));
             }
             return Optional.ofNullable(response.bytes());
         });
     }
 
     private Fetch startFetch(StagedSplit split, PieceId pieceId) {
-        List<NodeIncarnation> holders = split.holders().stream()
-                .sorted(Comparator.<NodeIncarnation, Boolean>comparing(failingHolders::contains)
-                        .thenComparing(holder -> !holder.equals(localNode)))
-                .toList();
-        return new Fetch(split, pieceId, fetchFromAny(holders, pieceId, null));
+        var fetch = new Fetch(split, pieceId);
+        fetch.askNextHolder();
+        return fetch;
     }
 
-    /// @param outage the failure of an earlier holder that may still have the piece
-    private CompletableFuture<FetchPiece.Response> fetchFromAny(
-            List<NodeIncarnation> holders, PieceId pieceId, @Nullable CinderException outage) {
-        if (holders.isEmpty()) {
-            return CompletableFuture.failedFuture(outage != null ? outage : new PiecesLostException(pieceId));
+    /// The request for one piece, to one holder after the other.
+    private final class Fetch {
+        final StagedSplit split;
+        final PieceId pieceId;
+        final CompletableFuture<FetchPiece.Response> response = new CompletableFuture<>();
+        private final HedgedAttempts<NodeIncarnation> attempts =
+                new HedgedAttempts<>(context.environment().scheduler());
+        private final Iterator<NodeIncarnation> holders;
+
+        /// The failure of a holder that may still have the piece.
+        private @Nullable CinderException outage;
+
+        Fetch(StagedSplit split, PieceId pieceId) {
+            this.split = split;
+            this.pieceId = pieceId;
+            this.holders = split.holders().stream()
+                    .sorted(Comparator.comparing((NodeIncarnation holder) ->
+                                    context.peerHealth().getStatus(holder.nodeId()))
+                            .thenComparing(holder -> !holder.equals(context.incarnation())))
+                    .iterator();
         }
-        NodeIncarnation holder = holders.getFirst();
-        return peers.callPeer(holder.nodeId(), new FetchPiece(holder, task.transactionId(), pieceId), FETCH_TIMEOUT)
-                .thenApply(response -> {
-                    // Otherwise a paused holder would be asked first again once the other had failed too.
-                    failingHolders.remove(holder);
-                    return response;
-                })
-                .exceptionallyCompose(thrown -> {
-                    CinderException failure = CinderException.from(thrown);
-                    failingHolders.add(holder);
-                    boolean isOutage =
-                            failure.getCode() == ErrorCode.TIMEOUT || failure.getCode() == ErrorCode.UNREACHABLE;
-                    return fetchFromAny(holders.subList(1, holders.size()), pieceId, isOutage ? failure : outage);
-                });
+
+        void askNextHolder() {
+            if (holders.hasNext()) {
+                askHolder(holders.next());
+            } else if (attempts.getPendingKeys().isEmpty()) {
+                attempts.discardAll();
+                response.completeExceptionally(outage != null ? outage : new PiecesLostException(pieceId));
+            }
+        }
+
+        private void askHolder(NodeIncarnation holder) {
+            attempts.scheduleHedge(HEDGE_DELAY, () -> {
+                attempts.getPendingKeys().forEach(late -> context.peerHealth().suspectNode(late.nodeId()));
+                askNextHolder();
+            });
+            var request = new FetchPiece(holder, task.transactionId(), pieceId);
+            attempts.startAttempt(
+                    holder,
+                    () -> peers.callPeer(holder.nodeId(), request, FETCH_TIMEOUT),
+                    piece -> {
+                        attempts.discardAll();
+                        response.complete(piece);
+                    },
+                    failure -> {
+                        outage = PeerClient.isOutage(failure) ? failure : outage;
+                        askNextHolder();
+                    });
+        }
     }
 }
