@@ -54,6 +54,13 @@ public final class MemoryReservation implements AutoCloseable {
         changeSize(deltaBytes, /* isForced= */ true);
     }
 
+    /// Adds as much of `maxBytes` as is available, but at least `minBytes`, and returns that size.
+    public long addAvailableBytes(long minBytes, long maxBytes) {
+        long addedBytes = Math.min(maxBytes, Math.max(minBytes, pool.getAvailableBytes()));
+        forceAddBytes(addedBytes);
+        return addedBytes;
+    }
+
     /// Like [#addBytes], for an owner that uses the reservation on one thread at a time.
     public void setSizeBytes(long newSizeBytes) {
         addBytes(newSizeBytes - getSizeBytes());

@@ -2,6 +2,8 @@ package io.cinder.load.file;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -32,13 +34,18 @@ public final class FileTaskRunner {
         boolean cancelled;
 
         RunningTask(long taskId, FileTask task) {
+            memory.addBytes(config.getTaskMemoryBytes());
             SegmentArena arena = Objects.requireNonNullElseGet(idleArenas.poll(), SegmentArena::new);
-            CompletableFuture<FileTaskResult> outcome = switch (task) {
-                case FileTask.LoadSplit split ->
-                    SplitTask.run(node, config, workspaces, arena, sources, taskId, split, () -> cancelled);
-                case FileTask.MergeTablets merge -> merger.mergeTablets(merge, arena, () -> cancelled);
-            };
-            result = outcome.whenComplete((_, _) -> idleArenas.push(arena));
+            result = CompletableFuture.completedFuture(task)
+                    .thenCompose(_ -> switch (task) {
+                        case FileTask.LoadSplit split ->
+                            SplitTask.run(node, config, workspaces, arena, sources, taskId, split, () -> cancelled);
+                        case FileTask.MergeTablets merge -> merger.mergeTablets(merge, arena, () -> cancelled);
+                    })
+                    .whenComplete((_, _) -> {
+                        idleArenas.push(arena);
+                        memory.addBytes(-config.getTaskMemoryBytes());
+                    });
         }
     }
 
@@ -48,6 +55,7 @@ public final class FileTaskRunner {
     private final WorkspacePool workspaces;
     private final FileSource.Factory sources;
     private final PieceMerger merger;
+    private final MemoryReservation memory;
     private final Counter endedTasks;
     private final Counter splitBytes;
     private final Map<Long, RunningTask> tasks = new HashMap<>();
@@ -80,6 +88,7 @@ public final class FileTaskRunner {
         this.workspaces = new WorkspacePool(node.environment(), config.chunkBytes());
         this.sources = sources;
         this.merger = merger;
+        this.memory = node.environment().memory().getPool(MemoryShare.FILE_LOAD).openReservation("file load tasks");
         node.rpc().registerHandler(StartFileTask.class, this::startTask);
         node.rpc().registerHandler(PollFileTask.class, this::pollTask);
     }

@@ -2,6 +2,7 @@ package io.cinder.sql.expression;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPolicy;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 /// Measures the strings that one expression computes for a batch, and reserves memory for their peak. Not thread-safe.
@@ -23,7 +24,7 @@ final class StringMeter {
 
     /// Returns a meter for loads and constants, which have no query's budget.
     static StringMeter createStandalone() {
-        long maxSizeBytes = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 16);
+        long maxSizeBytes = Math.min(1 << 30, MemoryPolicy.JVM.heapBytes() / 16);
         var totalBytes = new AtomicLong();
         return new StringMeter(sizeBytes -> checkSize(totalBytes.addAndGet(sizeBytes), maxSizeBytes));
     }

@@ -2,6 +2,7 @@ package io.cinder.sql.statement;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -13,8 +14,7 @@ public final class Tokenizer {
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?+");
 
     /// A token takes about 80 bytes, so a statement of one-character tokens could otherwise exhaust the heap.
-    private static final int MAX_TOKEN_COUNT =
-            (int) Math.min(500_000, Runtime.getRuntime().maxMemory() / 1024);
+    private static final int MAX_TOKEN_COUNT = (int) Math.min(500_000, MemoryPolicy.JVM.heapBytes() / 1024);
 
     private final String sql;
     private final Matcher numberMatcher;

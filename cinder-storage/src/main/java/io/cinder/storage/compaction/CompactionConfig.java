@@ -1,6 +1,9 @@
 package io.cinder.storage.compaction;
 
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.storage.file.DiskMonitor;
+import io.cinder.storage.segment.MergePlanner;
 import java.time.Duration;
 
 /// When and how widely a replica's segments are merged. The counts exclude segments of the final size.
@@ -33,6 +36,5 @@ public record CompactionConfig(
             128,
             // The disk reserve holds four such merges.
             DiskMonitor.MAX_MERGE_BYTES,
-            // With their copies of those inputs, merges then take at most a quarter of the heap.
-            Runtime.getRuntime().maxMemory() / 12);
+            MemoryPolicy.JVM.getLimitBytes(MemoryShare.COMPACTION) / MergePlanner.INPUT_COPY_COUNT);
 }

@@ -2,6 +2,9 @@ package io.cinder.storage.compaction;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
@@ -11,6 +14,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.io.IOException;
@@ -57,6 +61,7 @@ public final class Compactor {
     private final CompactionConfig config;
     private final CompactionPolicy policy;
     private final MergerPool mergers;
+    private final MemoryPool memoryPool;
     private final MergeListener listener;
     private final PeerClaims peerClaims;
     private final int maxRunningCount;
@@ -77,6 +82,7 @@ public final class Compactor {
         this.config = config;
         this.policy = new CompactionPolicy(config);
         this.mergers = mergers;
+        this.memoryPool = storage.environment().memory().getPool(MemoryShare.COMPACTION);
         this.maxRunningCount = Math.clamp(
                 config.memoryBytes() / MIN_MERGE_MEMORY_BYTES,
                 1,
@@ -238,15 +244,26 @@ public final class Compactor {
         merge.inputs().forEach(input -> segments.addAll(input.openSegments()));
         List<StoredSegment> outputs = new ArrayList<>();
         long rowCount = 0;
-        for (List<SegmentSelection> inputs : policy.partitionInputs(segments, config.memoryBytes() / maxRunningCount)) {
-            rowCount += mergers.mergeSegments(schema, inputs, merge.writer());
-            outputs.add(merge.writer().finishSegment());
+        try (MemoryReservation memory = memoryPool.openReservation("a compaction")) {
+            for (List<SegmentSelection> inputs :
+                    policy.partitionInputs(segments, reserveInputBytes(memory, segments))) {
+                rowCount += mergers.mergeSegments(schema, inputs, merge.writer());
+                outputs.add(merge.writer().finishSegment());
+            }
         }
         boolean isSmall = outputs.size() == 1 && outputs.getFirst().sizeBytes() <= MAX_ANNOUNCED_BYTES;
         return new MergeResult(
                 new Rowset(merge.versions(), null, outputs),
                 rowCount,
                 isSmall ? outputs.getFirst().readAllBytes() : null);
+    }
+
+    /// Returns the input bytes that one merge may hold. While memory is scarce, merges are narrower but still run.
+    private long reserveInputBytes(MemoryReservation memory, List<SegmentSelection> segments) {
+        long inputBytes = MergePlanner.sumRowGroupBytes(Lists.transform(segments, SegmentSelection::segment));
+        long neededBytes = MergePlanner.INPUT_COPY_COUNT * Math.min(inputBytes, config.memoryBytes() / maxRunningCount);
+        return memory.addAvailableBytes(memoryPool.getGuaranteedBytes() / maxRunningCount, neededBytes)
+                / MergePlanner.INPUT_COPY_COUNT;
     }
 
     private void finishMerge(Merge merge) {

@@ -2,6 +2,7 @@ package io.cinder.storage.file;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
@@ -17,8 +18,7 @@ import org.slf4j.LoggerFactory;
 /// space, may use the rest.
 public final class DiskMonitor {
     /// One merge then takes seconds. Nodes with small heaps usually share a disk, so they get a smaller share of it.
-    public static final long MAX_MERGE_BYTES =
-            Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 2);
+    public static final long MAX_MERGE_BYTES = Math.min(1L << 30, MemoryPolicy.JVM.heapBytes() / 2);
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final int RESERVE_PERCENT = 5;

@@ -1,5 +1,7 @@
 package io.cinder.storage.file;
 
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryShare;
 import java.time.Duration;
 
 /// Sizes and limits of a node's data files.
@@ -20,9 +22,9 @@ public record FileConfig(
             // About one second of pushes at the design rate, so changing files is rare and reclamation is prompt.
             // With its header, a cached array of exactly 8 MiB would take one more G1 region.
             // A heap under 512 MiB gets smaller files, because the newest are always cached.
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 8) * (1 << 20) - 4096,
+            Math.clamp(MemoryPolicy.JVM.heapBytes() >> 26, 1, 8) * (1 << 20) - 4096,
             // The unmerged segments of 32 hot tablets under 10 MB pushes take about 100 MB.
-            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
+            Math.min(256 << 20, MemoryPolicy.JVM.getLimitBytes(MemoryShare.LOG_CACHE)),
             // 7,500 replicas of 100 KB then take 24 files.
             32 << 20,
             // From this size, creating and syncing a file costs under 5% of the merge that fills it.

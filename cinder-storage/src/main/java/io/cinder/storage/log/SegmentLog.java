@@ -3,6 +3,8 @@ package io.cinder.storage.log;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
@@ -29,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 /// One write runs at a time, and the appends that arrive meanwhile form the next. Records are assembled in a copy of
 /// the file in memory, from which queries and compaction then read the newest segments.
 public final class SegmentLog {
-    /// About a second of disk writes. A longer queue means that the disk has stalled, and other replicas should serve.
-    private static final long MAX_QUEUED_BYTES =
-            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private final Environment environment;
     private final DataDirectory directory;
@@ -46,7 +45,11 @@ public final class SegmentLog {
     /// The arrays of recycled files. Together with those of `cachedFiles`, they stay within the size of the cache.
     private final Deque<byte[]> spareContents = new ArrayDeque<>();
 
-    private long queuedBytes;
+    private final MemoryReservation cacheMemory;
+
+    /// A full queue means that the disk has stalled, and other replicas should serve.
+    private final MemoryReservation queueMemory;
+
     private boolean writing;
     private int writingCount;
     private @Nullable Cancellable writeTimer;
@@ -65,6 +68,8 @@ public final class SegmentLog {
         this.diskMonitor = diskMonitor;
         this.config = config;
         this.onDurable = onDurable;
+        this.cacheMemory = environment.memory().getPool(MemoryShare.LOG_CACHE).openReservation("cached log files");
+        this.queueMemory = environment.memory().getPool(MemoryShare.LOG_QUEUE).openReservation("queued appends");
         this.pacer = new SyncPacer(environment.scheduler());
         this.pool = new LogFilePool(environment, directory, config);
     }
@@ -99,14 +104,16 @@ public final class SegmentLog {
         if (segments.isEmpty() && !writing && queue.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        if (queuedBytes >= MAX_QUEUED_BYTES) {
-            return CompletableFuture.failedFuture(new CinderException(
-                    ErrorCode.OVERLOADED, "The segment log is behind by queuedBytes=%d".formatted(queuedBytes)));
-        }
         var append =
                 new Append(transactionId, segments, LogFormat.computeRecordSize(segments), new CompletableFuture<>());
+        if (queue.isEmpty()) {
+            queueMemory.forceAddBytes(append.sizeBytes());
+        } else if (!queueMemory.tryAddBytes(append.sizeBytes())) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.OVERLOADED,
+                    "The segment log is behind by queuedBytes=%d".formatted(queueMemory.getSizeBytes())));
+        }
         queue.add(append);
-        queuedBytes += append.sizeBytes();
         pacer.recordAppend(writingCount + queue.size());
         if (!writing) {
             scheduleWrite();
@@ -133,7 +140,7 @@ public final class SegmentLog {
         if (queue.isEmpty()) {
             return;
         }
-        Duration delay = pacer.computeDelay(queue.size(), queuedBytes);
+        Duration delay = pacer.computeDelay(queue.size(), queueMemory.getSizeBytes());
         if (delay.isZero()) {
             writeNextBatch();
         } else if (writeTimer == null) {
@@ -173,7 +180,7 @@ public final class SegmentLog {
             batchBytes += queue.getFirst().sizeBytes();
             batch.add(queue.removeFirst());
         }
-        queuedBytes -= batchBytes;
+        queueMemory.addBytes(-batchBytes);
         return batch;
     }
 
@@ -224,6 +231,8 @@ public final class SegmentLog {
         while ((long) cachedFiles.size() * config.logFileBytes() > config.logCacheBytes()) {
             cachedFiles.removeFirst().removeCachedContents();
         }
+        long cachedBytes = (long) config.logFileBytes() * (cachedFiles.size() + spareContents.size());
+        cacheMemory.forceAddBytes(cachedBytes - cacheMemory.getSizeBytes());
         writeNextBatch();
     }
 

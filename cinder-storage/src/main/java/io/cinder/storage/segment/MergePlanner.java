@@ -9,6 +9,9 @@ import java.util.function.Function;
 /// A merge holds one row group of each input with its decoded strings. Encoded sizes do not bound that, because
 /// strings can compress a thousandfold.
 public final class MergePlanner {
+    /// A merge holds each row group of its inputs as read, as buffered, and as encoded again.
+    public static final int INPUT_COPY_COUNT = 3;
+
     /// For the merges of a load. Replicas must divide a file load alike, so this does not depend on the heap.
     private static final long LOAD_MEMORY_BYTES = 20 << 20;
 
@@ -17,6 +20,11 @@ public final class MergePlanner {
     /// Opens the segments of one load and tablet, and divides them with [#partitionInputs]. It blocks.
     public static List<List<Segment>> partitionLoadSegments(List<? extends SegmentSource> sources) {
         return partitionInputs(sources.stream().map(Segment::open).toList(), segment -> segment, LOAD_MEMORY_BYTES);
+    }
+
+    /// Returns the least `maxMemoryBytes` with which [#partitionInputs] keeps all `segments` in one merge.
+    public static long sumRowGroupBytes(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::getMaxRowGroupBytes).sum();
     }
 
     /// Returns consecutive groups of `inputs`. All but the last have at least two, so repeated merges end with one.
