@@ -20,17 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.cinder</groupId>
-      <artifactId>cinder-coordinator</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.cinder</groupId>
-      <artifactId>cinder-load</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.cinder</groupId>
-      <artifactId>cinder-query</artifactId>
+      <artifactId>cinder-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

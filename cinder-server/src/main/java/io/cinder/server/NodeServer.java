@@ -1,21 +1,16 @@
 package io.cinder.server;
 
-import io.cinder.load.LoadConfig;
 import io.cinder.load.Loader;
 import io.cinder.load.file.FileSource;
-import io.cinder.load.file.FileTaskConfig;
-import io.cinder.load.file.FileTaskRunner;
 import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.pipeline.RowPathWarmUp;
 import io.cinder.load.push.PushService;
 import io.cinder.load.routine.EventLog;
-import io.cinder.load.routine.RoutineLoadConfig;
-import io.cinder.load.routine.RoutineLoadService;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.query.engine.DistributedQueryEngine;
-import io.cinder.query.engine.QueryConfig;
+import io.cinder.server.config.NodeConfig;
 import io.cinder.server.config.NodeOptions;
 import io.cinder.server.console.ConsoleRoutes;
 import io.cinder.server.console.PushStatistics;
@@ -57,8 +52,6 @@ import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.ShowTransactionStatement;
 import io.cinder.sql.statement.UserParser;
 import io.cinder.storage.NodeRegistration;
-import io.cinder.storage.StorageConfig;
-import io.cinder.storage.StorageService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +67,7 @@ public final class NodeServer {
     private final ServerProcess process;
     private final NodeOptions options;
     private final NodeContext node;
-    private final StorageService storage;
+
     private final Loader loader;
     private final PropertyCipher cipher;
     private final FileSource.Factory fileSources;
@@ -87,14 +80,15 @@ public final class NodeServer {
         cipher = new PropertyCipher(options.clusterSecret);
         FileSource.Factory plaintextSources = FileSource.createFactory(options.importDirectory);
         fileSources = properties -> plaintextSources.openSource(cipher.decryptValues(properties));
-        Runtime machine = Runtime.getRuntime();
-        LoadConfig loadConfig = LoadConfig.forMachine(machine.maxMemory(), machine.availableProcessors());
+        var config =
+                NodeConfig.forMachine(process.environment, Runtime.getRuntime().availableProcessors());
         node = process.callOnEventLoop(() -> registerNode(process, options));
-        storage = process.createOnEventLoop(() -> new StorageService(node, StorageConfig.DEFAULT, process.registry));
-        loader = process.createOnEventLoop(() -> new Loader(node, loadConfig, process.registry));
-        pushes = process.createOnEventLoop(() -> new PushService(loader, process.registry));
-        engine = process.createOnEventLoop(() -> new DistributedQueryEngine(
-                node, storage.getReplicaReader(), QueryConfig.forHeap(machine.maxMemory()), process.registry));
+        NodeServices services = process.callOnEventLoop(() -> NodeServices.start(
+                node, config, fileSources, this::connectToKafka, process.registry, ServerProcess::haltProcess));
+        loader = services.loader();
+        pushes = services.pushes();
+        engine = services.engine();
+        process.callOnStop(services.storage()::stop);
     }
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
@@ -124,18 +118,7 @@ public final class NodeServer {
         if (options.warmUp) {
             RequestPathWarmUp.exerciseHttpServer(process.authenticator, process.statementBudget);
         }
-        process.haltOnCompletion(storage.getTermination());
-        process.callOnEventLoop(storage::start);
-        process.callOnStop(storage::stop);
-        var fileTaskConfig = FileTaskConfig.forMachine(
-                Runtime.getRuntime().maxMemory(),
-                process.environment.workers(),
-                loader.config().pipeline());
-        process.createOnEventLoop(() ->
-                new FileTaskRunner(node, fileTaskConfig, fileSources, storage.getPieceMerger(), process.registry));
-        var routineLoadConfig = RoutineLoadConfig.forHeap(Runtime.getRuntime().maxMemory());
-        process.createOnEventLoop(() ->
-                new RoutineLoadService(loader, this::connectToKafka, routineLoadConfig, process.registry).start());
+
         StatementService statements = createStatementService();
         registerRoutes(process.router, statements);
         // The client ports open last: every client retries a refused connection, but some drop a batch on HTTP 503.

@@ -133,7 +133,7 @@ final class ServerProcess {
     }
 
     /// Exits without stop actions, which would run on state that may be inconsistent.
-    private static void haltProcess(Throwable failure) {
+    static void haltProcess(Throwable failure) {
         try {
             LOG.error("Halting the process", failure);
         } finally {

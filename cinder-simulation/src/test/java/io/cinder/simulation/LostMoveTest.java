@@ -24,6 +24,7 @@ import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.simulation.fault.FaultSchedule;
@@ -110,7 +111,7 @@ class LostMoveTest {
                 .toList();
     }
 
-    private static SimulatedNode.Services getServices(SimulatedNode node) {
+    private static NodeServices getServices(SimulatedNode node) {
         return node.findServices().orElseThrow();
     }
 }

@@ -23,6 +23,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.testkit.Frame;
@@ -75,8 +76,7 @@ class OrphanedTransactionTest {
     void abortsTwoPhasePushOfDisconnectedClient() {
         cluster.start();
         createTable();
-        SimulatedNode.Services services =
-                cluster.getNodes().getFirst().findServices().orElseThrow();
+        NodeServices services = cluster.getNodes().getFirst().findServices().orElseThrow();
         InputQueue body = services.pushes().createBody(OptionalLong.empty(), () -> {});
         body.endInput();
         var request = new PushRequest(

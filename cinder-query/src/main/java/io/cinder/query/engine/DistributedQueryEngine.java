@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -80,10 +82,13 @@ public final class DistributedQueryEngine implements QueryEngine {
             NodeContext node, ReplicaReader replicas, QueryConfig config, PrometheusRegistry registry) {
         environment = node.environment();
         metadata = node.metadata();
-        memoryPool = new QueryMemoryPool(config.maxTotalMemoryBytes(), config.maxQueryMemoryBytes());
-        admission = new QueryAdmission(config);
-        router = new ScanRouter(
-                environment, node.clusterEpoch(), node.rpc(), metadata::findCachedNode, config.routing(), registry);
+        MemoryPool share = environment.memory().getPool(MemoryShare.QUERY);
+        long totalBytes = config.maxTotalMemoryBytes();
+        memoryPool = new QueryMemoryPool(
+                share.createChild(share.getName(), Math.min(share.getGuaranteedBytes(), totalBytes), totalBytes),
+                config.maxQueryMemoryBytes());
+        admission = new QueryAdmission(config, memoryPool);
+        router = new ScanRouter(node, config.routing(), registry);
         new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry)
                 .registerHandlers(node.rpc());
         durations = Histogram.builder()
@@ -111,6 +116,11 @@ public final class DistributedQueryEngine implements QueryEngine {
                 NormalizedQuery.of(WARM_UP_QUERY, List.of()), table.databaseName(), List.of(table), (_, _) -> {});
     }
 
+    /// Returns the entry for scans without SQL, which the simulation uses because [#executeQuery] blocks.
+    public ScanRouter getScanRouter() {
+        return router;
+    }
+
     @Override
     public void registerSystemTable(SystemTable table) {
         systemTables.registerTable(table);
@@ -120,7 +130,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
         var deadline = new QueryDeadline(environment.scheduler(), session);
         admission.acquirePermit(deadline);
-        var resources = new QueryResources(deadline, memoryPool.openAccount());
+        var resources = new QueryResources(deadline, memoryPool.openAccount("a query"));
         resources.addCleanupAction(admission::releasePermit);
         resources.addCleanupAction(() ->
                 durations.observe(Unit.nanosToSeconds(deadline.getElapsedTime().toNanos())));

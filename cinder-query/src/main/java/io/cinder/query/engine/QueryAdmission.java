@@ -1,32 +1,39 @@
 package io.cinder.query.engine;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.Semaphore;
+import com.google.common.util.concurrent.Monitor;
+import io.cinder.query.memory.QueryMemoryPool;
 
-/// Makes queries wait while so many run that their fixed costs fill half of the memory pool. Thread-safe.
+/// Makes queries wait while so many run that their fixed costs fill half of the memory that queries can get now.
+/// Thread-safe.
 final class QueryAdmission {
     /// Charged to each query for its physical plan and for the buffers that encode its result.
     static final long BASE_QUERY_BYTES = 1 << 20;
 
-    private final Semaphore permits;
+    private final Monitor monitor = new Monitor(/* fair= */ true);
+    private final Monitor.Guard hasCapacity;
+    private int runningCount;
 
-    QueryAdmission(QueryConfig config) {
+    QueryAdmission(QueryConfig config, QueryMemoryPool pool) {
         long fixedBytes = BASE_QUERY_BYTES + config.routing().windowBytes();
-        permits = new Semaphore((int) Math.ceilDiv(config.maxTotalMemoryBytes() / 2, fixedBytes), true);
+        hasCapacity = monitor.newGuard(() -> runningCount * fixedBytes < pool.getCapacityBytes() / 2);
     }
 
     int getWaitingCount() {
-        return permits.getQueueLength();
+        return monitor.getWaitQueueLength(hasCapacity);
     }
 
     /// Blocks until the query may run, or throws when it is cancelled or times out.
     void acquirePermit(QueryDeadline deadline) {
-        while (!Uninterruptibles.tryAcquireUninterruptibly(permits, QueryDeadline.CANCELLATION_CHECK_INTERVAL)) {
+        while (!monitor.enterWhenUninterruptibly(hasCapacity, QueryDeadline.CANCELLATION_CHECK_INTERVAL)) {
             deadline.checkActive();
         }
+        runningCount++;
+        monitor.leave();
     }
 
     void releasePermit() {
-        permits.release();
+        monitor.enter();
+        runningCount--;
+        monitor.leave();
     }
 }

@@ -1,5 +1,7 @@
 package io.cinder.query.engine;
 
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
 
@@ -8,13 +10,14 @@ import io.cinder.query.scan.ScanConfig;
 /// @param maxTotalMemoryBytes for all queries and scans on the node
 /// @param maxQueryMemoryBytes for one query, and for each scan that the node runs
 public record QueryConfig(long maxTotalMemoryBytes, long maxQueryMemoryBytes, ScanConfig scan, RoutingConfig routing) {
-    /// What an idle node holds, and the least free space with which the garbage collector works.
-    private static final long BASE_HEAP_BYTES = 48 << 20;
-
-    /// Returns the defaults. Loads need most of the heap, and one query must leave memory for the others.
+    /// Returns the defaults. One query must leave memory for the others.
     public static QueryConfig forHeap(long heapBytes) {
-        long usableBytes = Math.max(heapBytes - BASE_HEAP_BYTES, heapBytes / 2);
+        var policy = new MemoryPolicy(heapBytes);
+        long totalBytes = policy.getLimitBytes(MemoryShare.QUERY);
         return new QueryConfig(
-                usableBytes / 3, usableBytes / 4, ScanConfig.forHeap(usableBytes), RoutingConfig.forHeap(usableBytes));
+                totalBytes,
+                totalBytes / 4 * 3,
+                new ScanConfig(policy.getLimitBytes(MemoryShare.CHUNK_CACHE), ScanConfig.DEFAULT_MAX_SCAN_COUNT),
+                RoutingConfig.forHeap(policy.getUsableBytes()));
     }
 }

@@ -4,6 +4,7 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.schema.DataType;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -18,6 +19,7 @@ public final class MemoryAccount implements AutoCloseable {
     private static final int MAX_ARRAY_LENGTH = (1 << 30) - StringDictionary.PADDING_BYTES;
 
     private final QueryMemoryPool pool;
+    private final MemoryReservation reservation;
     private final @Nullable MemoryAccount parent;
 
     /// Includes the children.
@@ -25,8 +27,9 @@ public final class MemoryAccount implements AutoCloseable {
 
     private boolean isClosed;
 
-    MemoryAccount(QueryMemoryPool pool, @Nullable MemoryAccount parent) {
+    MemoryAccount(QueryMemoryPool pool, MemoryReservation reservation, @Nullable MemoryAccount parent) {
         this.pool = pool;
+        this.reservation = reservation;
         this.parent = parent;
     }
 
@@ -42,7 +45,7 @@ public final class MemoryAccount implements AutoCloseable {
 
     /// Returns an account that closes with this one at the latest.
     public MemoryAccount openChild() {
-        return new MemoryAccount(pool, this);
+        return new MemoryAccount(pool, reservation, this);
     }
 
     public long getMaxQueryBytes() {
@@ -142,7 +145,7 @@ public final class MemoryAccount implements AutoCloseable {
             return;
         }
         if (parent == null) {
-            pool.changeUsage(usedBytes, deltaBytes);
+            pool.changeUsage(reservation, deltaBytes);
         } else {
             parent.changeUsage(deltaBytes);
         }

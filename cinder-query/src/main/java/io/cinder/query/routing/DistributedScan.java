@@ -7,14 +7,13 @@ import com.google.common.collect.Multiset;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
-import io.cinder.query.scan.ScanRequest.Page;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +57,7 @@ public final class DistributedScan {
     private final MemoryAccount memory;
     private final PlanNode fragment;
     private final long deadlineNanos;
-    private final List<ScanAttempt> pendingAttempts = new ArrayList<>();
+    private final HedgedAttempts<ScanAttempt> attempts;
     private final List<ScanAttempt> acceptedAttempts = new ArrayList<>();
     private final Queue<ScanAttempt> readableAttempts = new ArrayDeque<>();
     private List<ScanTablet> tablets = List.of();
@@ -69,7 +67,7 @@ public final class DistributedScan {
     private long readerBytes;
 
     private boolean isSplit;
-    private Cancellable hedgeTimer = () -> {};
+
     private @Nullable CompletableFuture<Batches> reader;
     private @Nullable CinderException failure;
 
@@ -83,6 +81,7 @@ public final class DistributedScan {
         this.router = router;
         this.environment = environment;
         this.scheduler = environment.scheduler();
+        this.attempts = new HedgedAttempts<>(scheduler);
         this.config = config;
         this.memory = memory;
         this.fragment = fragment;
@@ -114,13 +113,15 @@ public final class DistributedScan {
                 .distinct()
                 .count();
         sendAttempts(tablets, "first");
-        scheduleHedge(config.hedgeDelay().multipliedBy(pendingAttempts.size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
+        scheduleHedge(
+                config.hedgeDelay().multipliedBy(attempts.getPendingKeys().size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
     }
 
     private void sendAttempts(List<ScanTablet> requestedTablets, String reason) {
         Multiset<NodeId> busyNodeIds = HashMultiset.create();
-        pendingAttempts.forEach(attempt ->
-                busyNodeIds.add(attempt.scan().getNodeId(), attempt.tablets().size()));
+        attempts.getPendingKeys()
+                .forEach(attempt -> busyNodeIds.add(
+                        attempt.scan().getNodeId(), attempt.tablets().size()));
         Map<NodeId, List<ScanTablet>> assignments = new TreeMap<>();
         for (ScanTablet tablet : requestedTablets) {
             tablet.chooseNode(router::isAvoided, busyNodeIds).ifPresent(nodeId -> {
@@ -147,50 +148,63 @@ public final class DistributedScan {
                 Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount));
         var attempt =
                 new ScanAttempt(new RemoteScan(router, scheduler, nodeId, request, config.windowBytes()), assigned);
-        pendingAttempts.add(attempt);
+
         assigned.forEach(tablet -> tablet.addAttempt(attempt));
         router.countRequest(reason);
-        requestPage(attempt, error -> retryAttempt(attempt, error));
+        attempts.startAttempt(
+                attempt,
+                () -> bufferPages(attempt),
+                _ -> finishAttempt(attempt),
+                error -> retryAttempt(attempt, error));
     }
 
-    private void requestPage(ScanAttempt attempt, Consumer<CinderException> onFailure) {
+    /// Completes when the whole result has arrived, or no more of it may be buffered.
+    private CompletableFuture<Void> bufferPages(ScanAttempt attempt) {
+        return fetchPage(attempt)
+                .thenCompose(_ -> !attempt.scan().isComplete()
+                                && attempts.getPendingKeys().contains(attempt)
+                                && fitsBuffer(attempt)
+                        ? bufferPages(attempt)
+                        : CompletableFuture.allOf());
+    }
+
+    private CompletableFuture<Void> fetchPage(ScanAttempt attempt) {
         updateMemoryUsage();
-        if (failure == null) {
-            Futures.addCallback(attempt.scan().requestPage(), scheduler, page -> receivePage(attempt, page), onFailure);
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
         }
+        return attempt.scan().requestPage().thenAccept(page -> {
+            attempt.scan().addPage(page);
+            updateMemoryUsage();
+        });
     }
 
-    private void receivePage(ScanAttempt attempt, Page page) {
-        attempt.scan().addPage(page);
-        updateMemoryUsage();
-        if (acceptedAttempts.contains(attempt)) {
-            readableAttempts.add(attempt);
-        } else if (pendingAttempts.contains(attempt)) {
-            advanceAttempt(attempt);
-        }
-        completeRead();
-    }
-
-    private void advanceAttempt(ScanAttempt attempt) {
-        boolean isCombined = !isSplit && tablets.size() > 1;
-        boolean fitsBuffer = isCombined
+    private boolean fitsBuffer(ScanAttempt attempt) {
+        return isCombined()
                 ? streamAttempts()
                                 .mapToLong(other -> other.scan().getBufferedBytes())
                                 .sum()
                         <= config.maxCombinedResultBytes()
                 : attempt.scan().getBufferedBytes() <= config.maxBufferedResultBytes();
-        if (!attempt.scan().isComplete() && fitsBuffer) {
-            requestPage(attempt, error -> retryAttempt(attempt, error));
-        } else if (!attempt.scan().isComplete() && isCombined) {
+    }
+
+    private boolean isCombined() {
+        return !isSplit && tablets.size() > 1;
+    }
+
+    private void finishAttempt(ScanAttempt attempt) {
+        if (!attempt.scan().isComplete() && isCombined()) {
+            discardAttempt(attempt);
             splitScan();
         } else {
             acceptAttempt(attempt);
         }
+        completeRead();
     }
 
     private void splitScan() {
         isSplit = true;
-        List.copyOf(pendingAttempts).forEach(this::discardAttempt);
+        List.copyOf(attempts.getPendingKeys()).forEach(this::discardAttempt);
         sendMissingAttempts();
         scheduleHedge(getHedgeDelay());
     }
@@ -200,12 +214,13 @@ public final class DistributedScan {
         acceptedAttempts.add(attempt);
         readableAttempts.add(attempt);
         long startNanos = attempt.scan().getStartNanos();
+        router.getPeerHealth().recordResponse(attempt.scan().getNodeId(), startNanos);
         for (ScanTablet tablet : attempt.tablets()) {
             tablet.markAccepted();
             for (ScanAttempt competitor : tablet.copyPendingAttempts()) {
                 discardAttempt(competitor);
                 if (competitor.scan().getStartNanos() - startNanos < 0) {
-                    router.avoidNode(competitor.scan().getNodeId());
+                    router.getPeerHealth().suspectNode(competitor.scan().getNodeId());
                 }
             }
         }
@@ -215,9 +230,7 @@ public final class DistributedScan {
     }
 
     private void retryAttempt(ScanAttempt attempt, CinderException error) {
-        if (!pendingAttempts.contains(attempt)) {
-            return;
-        }
+
         discardAttempt(attempt);
         attempt.tablets().forEach(tablet -> tablet.recordFailure(attempt.scan().getNodeId()));
         if (!error.getCode().isRetryable()
@@ -227,7 +240,7 @@ public final class DistributedScan {
             failScan(error);
             return;
         }
-        router.avoidNode(attempt.scan().getNodeId());
+        router.getPeerHealth().suspectNode(attempt.scan().getNodeId());
         boolean hasUntriedReplicas = attempt.tablets().stream().allMatch(ScanTablet::hasUntriedReplica);
         scheduler.schedule(hasUntriedReplicas ? Duration.ZERO : config.retryDelay(), this::sendMissingAttempts);
     }
@@ -252,9 +265,10 @@ public final class DistributedScan {
     }
 
     private void scheduleHedge(Duration delay) {
-        hedgeTimer.cancel();
         if (failure == null && tablets.stream().anyMatch(tablet -> !tablet.isAccepted())) {
-            hedgeTimer = scheduler.schedule(delay, () -> sendHedges(delay, 0));
+            attempts.scheduleHedge(delay, () -> sendHedges(delay, 0));
+        } else {
+            attempts.discardAll();
         }
     }
 
@@ -263,17 +277,17 @@ public final class DistributedScan {
                 tablets.stream().filter(ScanTablet::canHedge).toList();
         if (hedgeable.isEmpty() || router.getHedgeBudget().tryTakeToken(refusalCount)) {
             sendAttempts(hedgeable, "hedge");
-            scheduleHedge(pendingAttempts.isEmpty() ? delay : delay.multipliedBy(2));
+            scheduleHedge(attempts.getPendingKeys().isEmpty() ? delay : delay.multipliedBy(2));
         } else {
             // Under overload every delay is long. A fixed interval would then exempt every scan from the budget.
             Duration interval = Comparators.max(config.hedgeDelay(), delay.dividedBy(REFUSALS_PER_DELAY));
-            hedgeTimer = scheduler.schedule(interval, () -> sendHedges(delay, refusalCount + 1));
+            attempts.scheduleHedge(interval, () -> sendHedges(delay, refusalCount + 1));
         }
     }
 
     private void removePending(ScanAttempt attempt) {
         attempt.tablets().forEach(tablet -> tablet.removeAttempt(attempt));
-        pendingAttempts.remove(attempt);
+        attempts.discardAttempt(attempt);
     }
 
     private void discardAttempt(ScanAttempt attempt) {
@@ -306,7 +320,14 @@ public final class DistributedScan {
             unreadTabletCount -= attempt.tablets().size();
             sendMissingAttempts();
         } else {
-            requestPage(attempt, this::failScan);
+            Futures.addCallback(
+                    fetchPage(attempt),
+                    scheduler,
+                    _ -> {
+                        readableAttempts.add(attempt);
+                        completeRead();
+                    },
+                    this::failScan);
         }
         return batches;
     }
@@ -325,8 +346,8 @@ public final class DistributedScan {
     private void failScan(CinderException error) {
         if (failure == null) {
             failure = error;
-            hedgeTimer.cancel();
             streamAttempts().toList().forEach(this::discardAttempt);
+            attempts.discardAll();
             acceptedAttempts.clear();
             memory.close();
             completeRead();
@@ -334,7 +355,7 @@ public final class DistributedScan {
     }
 
     private Stream<ScanAttempt> streamAttempts() {
-        return Stream.concat(pendingAttempts.stream(), acceptedAttempts.stream());
+        return Stream.concat(attempts.getPendingKeys().stream(), acceptedAttempts.stream());
     }
 
     private Duration getRemainingTime() {

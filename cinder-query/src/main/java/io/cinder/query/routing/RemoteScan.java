@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.query.scan.ScanRequest;
 import io.cinder.query.scan.ScanRequest.Page;
@@ -117,6 +118,6 @@ final class RemoteScan {
         return !isClosed
                 && nowNanos - sentNanos >= RESEND_INTERVAL.toNanos()
                 && nowNanos - startNanos < start.timeout().toNanos()
-                && router.isAlive(nodeId);
+                && router.getPeerHealth().getStatus(nodeId) != PeerHealth.Status.DOWN;
     }
 }

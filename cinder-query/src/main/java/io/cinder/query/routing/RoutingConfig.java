@@ -6,14 +6,13 @@ import java.time.Duration;
 ///
 /// @param hedgeDelay how long a node may lag behind the others in a scan before its tablets are also requested
 ///     elsewhere
-/// @param avoidanceTime how long other replicas are preferred to those of a node that was slow or failed
 /// @param maxFailureCount the failed requests for one tablet after which the scan fails
 /// @param windowBytes the first pages of all nodes of a scan together, and the limit of each later page
 /// @param maxCombinedResultBytes if a scan buffers more, its incomplete results are requested again, tablet by tablet
 /// @param maxBufferedResultBytes above this, a result of one tablet is streamed, so its node cannot be replaced
 public record RoutingConfig(
         Duration hedgeDelay,
-        Duration avoidanceTime,
+
         Duration retryDelay,
         int maxFailureCount,
         int windowBytes,
@@ -26,7 +25,6 @@ public record RoutingConfig(
     public static RoutingConfig forHeap(long heapBytes) {
         return new RoutingConfig(
                 Duration.ofMillis(40),
-                Duration.ofSeconds(2),
                 Duration.ofMillis(100),
                 30,
                 (int) Math.min(8 << 20, heapBytes / 512),
@@ -35,7 +33,6 @@ public record RoutingConfig(
     }
 
     public RoutingConfig withResultLimits(int newWindowBytes, long combinedBytes, long bufferedBytes) {
-        return new RoutingConfig(
-                hedgeDelay, avoidanceTime, retryDelay, maxFailureCount, newWindowBytes, combinedBytes, bufferedBytes);
+        return new RoutingConfig(hedgeDelay, retryDelay, maxFailureCount, newWindowBytes, combinedBytes, bufferedBytes);
     }
 }

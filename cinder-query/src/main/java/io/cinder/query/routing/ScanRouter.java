@@ -5,7 +5,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.membership.NodeDescriptor;
-import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.query.memory.MemoryAccount;
@@ -14,14 +15,12 @@ import io.cinder.query.scan.ScanRequest;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/// Starts distributed scans, and remembers which nodes were recently slow. Event loop.
+/// Starts distributed scans, and tells them which nodes to avoid. Event loop.
 public final class ScanRouter {
     private final Environment environment;
     private final int clusterEpoch;
@@ -32,20 +31,14 @@ public final class ScanRouter {
     private final Counter requestCount;
     private final HedgeBudget hedgeBudget;
     private final SlowStart slowStart = new SlowStart();
-    private final Map<NodeId, Long> avoidedUntilNanos = new HashMap<>();
+    private final PeerHealth peerHealth;
 
-    /// @param findNode such as [MetadataClient#findCachedNode]
-    public ScanRouter(
-            Environment environment,
-            int clusterEpoch,
-            Rpc rpc,
-            Function<NodeId, Optional<NodeDescriptor>> findNode,
-            RoutingConfig config,
-            PrometheusRegistry registry) {
-        this.environment = environment;
-        this.clusterEpoch = clusterEpoch;
-        this.rpc = rpc;
-        this.findNode = findNode;
+    public ScanRouter(NodeContext node, RoutingConfig config, PrometheusRegistry registry) {
+        this.environment = node.environment();
+        this.clusterEpoch = node.clusterEpoch();
+        this.rpc = node.rpc();
+        this.findNode = node.metadata()::findCachedNode;
+        this.peerHealth = node.peerHealth();
         this.config = config;
 
         hedgeBudget = new HedgeBudget(environment.scheduler().getNanoTime());
@@ -93,24 +86,14 @@ public final class ScanRouter {
         requestCount.labelValues(reason).inc();
     }
 
-    void avoidNode(NodeId nodeId) {
-        avoidedUntilNanos.put(
-                nodeId,
-                environment.scheduler().getNanoTime() + config.avoidanceTime().toNanos());
+    PeerHealth getPeerHealth() {
+        return peerHealth;
     }
 
     boolean isAvoided(NodeId nodeId) {
-        Long untilNanos = avoidedUntilNanos.get(nodeId);
-        return (untilNanos != null && untilNanos - environment.scheduler().getNanoTime() > 0)
-                || !isAlive(nodeId)
+        return !peerHealth.isHealthy(nodeId)
                 || findNode.apply(nodeId)
                         .filter(node -> slowStart.isSkipped(node.incarnation()))
                         .isPresent();
-    }
-
-    boolean isAlive(NodeId nodeId) {
-        return findNode.apply(nodeId)
-                .filter(node -> node.state() == NodeState.ALIVE)
-                .isPresent();
     }
 }

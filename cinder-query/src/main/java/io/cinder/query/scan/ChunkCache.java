@@ -3,6 +3,8 @@ package io.cinder.query.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.TabletId;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayList;
@@ -12,7 +14,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 /// Other entries replace each other at most once between two calls of [#evictIdleTablets]. Repeated scans of more data
 /// than fits would otherwise get no hits, and would pass all their chunks through the old generation.
 final class ChunkCache {
+    /// A [CachedSegment] without entries, or the nodes of one tablet in the collections below.
+    private static final long INDEX_ENTRY_BYTES = 320;
+
+    private final MemoryPool pool;
+    private final MemoryReservation memory;
     private final long maxSizeBytes;
 
     /// The least recently scanned tablet is first.
@@ -38,10 +44,14 @@ final class ChunkCache {
 
     private final SequencedSet<TabletId> bulkTabletIds = new LinkedHashSet<>();
     private long sizeBytes;
+    private long indexBytes;
     private long replacedBulkBytes;
 
-    ChunkCache(long maxSizeBytes) {
+    ChunkCache(MemoryPool pool, long maxSizeBytes) {
+        this.pool = pool;
+        this.memory = pool.openReservation("cached chunks");
         this.maxSizeBytes = maxSizeBytes;
+        pool.setReclaimer(this::reclaimBytes);
     }
 
     synchronized long getSizeBytes() {
@@ -71,23 +81,26 @@ final class ChunkCache {
         idleTabletIds.remove(tabletId);
         moveToEnd(selectiveTabletIds, tabletId);
         moveToEnd(bulkTabletIds, tabletId);
+        indexBytes += getIndexBytes(current);
+        while (indexBytes > pool.getGuaranteedBytes()) {
+            evictTablet(tablets.firstEntry().getKey());
+        }
+        updateReservation();
         return current;
     }
 
     /// Evicts the tablets that were not scanned since the previous call.
     synchronized void evictIdleTablets() {
-        idleTabletIds.forEach(tabletId -> releaseSegments(removeTablet(tabletId)));
-        selectiveTabletIds.removeAll(idleTabletIds);
-        bulkTabletIds.removeAll(idleTabletIds);
-        idleTabletIds.clear();
+        List.copyOf(idleTabletIds).forEach(this::evictTablet);
         idleTabletIds.addAll(tablets.keySet());
         replacedBulkBytes = 0;
+        updateReservation();
     }
 
     /// Makes room for an entry. A tablet does not evict its own entries of the same kind, so one that exceeds the cache
     /// keeps its first ones.
     synchronized boolean tryAddBytes(TabletId tabletId, long entryBytes, boolean isSelective) {
-        long targetBytes = maxSizeBytes - entryBytes;
+        long targetBytes = Math.min(maxSizeBytes, sizeBytes + pool.getAvailableBytes()) - entryBytes;
         if (isSelective) {
             evictEntries(/* isSelective= */ false, null, targetBytes);
             evictEntries(/* isSelective= */ true, tabletId, targetBytes);
@@ -96,12 +109,31 @@ final class ChunkCache {
             evictEntries(/* isSelective= */ false, tabletId, targetBytes);
             replacedBulkBytes += initialSizeBytes - sizeBytes;
         }
-        if (sizeBytes > targetBytes) {
-            return false;
+        boolean fits = sizeBytes <= targetBytes;
+        if (fits) {
+            getTabletIds(isSelective).add(tabletId);
+            sizeBytes += entryBytes;
         }
-        getTabletIds(isSelective).add(tabletId);
-        sizeBytes += entryBytes;
-        return true;
+        updateReservation();
+        return fits;
+    }
+
+    private synchronized void reclaimBytes(long reclaimedBytes) {
+        long targetBytes = sizeBytes - reclaimedBytes;
+        evictEntries(/* isSelective= */ false, null, targetBytes);
+        evictEntries(/* isSelective= */ true, null, targetBytes);
+        updateReservation();
+    }
+
+    private void updateReservation() {
+        memory.forceAddBytes(sizeBytes + indexBytes - memory.getSizeBytes());
+    }
+
+    private void evictTablet(TabletId tabletId) {
+        releaseSegments(removeTablet(tabletId));
+        idleTabletIds.remove(tabletId);
+        selectiveTabletIds.remove(tabletId);
+        bulkTabletIds.remove(tabletId);
     }
 
     private void evictEntries(boolean isSelective, @Nullable TabletId keptTabletId, long targetBytes) {
@@ -130,7 +162,16 @@ final class ChunkCache {
     }
 
     private List<CachedSegment> removeTablet(TabletId tabletId) {
-        return Objects.requireNonNullElse(tablets.remove(tabletId), List.of());
+        List<CachedSegment> segments = tablets.remove(tabletId);
+        if (segments == null) {
+            return List.of();
+        }
+        indexBytes -= getIndexBytes(segments);
+        return segments;
+    }
+
+    private static long getIndexBytes(List<CachedSegment> segments) {
+        return INDEX_ENTRY_BYTES * (1 + segments.size());
     }
 
     private void releaseSegments(Collection<CachedSegment> segments) {

@@ -4,8 +4,4 @@ package io.cinder.query.scan;
 public record ScanConfig(long chunkCacheBytes, int maxScanCount) {
     /// Ten seconds of a busy dashboard; a longer queue only delays the refusal.
     public static final int DEFAULT_MAX_SCAN_COUNT = 1000;
-
-    public static ScanConfig forHeap(long heapBytes) {
-        return new ScanConfig(heapBytes / 8, DEFAULT_MAX_SCAN_COUNT);
-    }
 }

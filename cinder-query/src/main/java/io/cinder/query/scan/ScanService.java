@@ -2,6 +2,7 @@ package io.cinder.query.scan;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
@@ -47,7 +48,7 @@ public final class ScanService {
         this.config = config;
         this.memoryPool = memoryPool;
         workers = new ScanWorkers(environment.workers());
-        cache = new ChunkCache(config.chunkCacheBytes());
+        cache = new ChunkCache(environment.memory().getPool(MemoryShare.CHUNK_CACHE), config.chunkCacheBytes());
         openScanCount = Gauge.builder()
                 .name("cinder_query_open_scans")
                 .help("Scans that hold snapshots on this node")
@@ -90,7 +91,7 @@ public final class ScanService {
                     ErrorCode.OVERLOADED,
                     "The node already runs maxScanCount=%d scans".formatted(config.maxScanCount())));
         }
-        var execution = new ScanExecution(environment, workers, request, memoryPool.openAccount());
+        var execution = new ScanExecution(environment, workers, request, memoryPool.openAccount("a scan"));
         startLease(
                 request.scanId(),
                 execution,

@@ -6,6 +6,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.sql.statement.DdlParser;
@@ -36,8 +37,11 @@ class ChunkCacheTest {
                     .orElseThrow())
             .schema();
 
+    private final MemoryPool root = MemoryPool.createRoot("root", 100_000);
+    private final MemoryPool cachePool = root.createChild("cache", 10_000, 100_000);
+
     /// Holds two of this test's chunks.
-    private final ChunkCache cache = new ChunkCache(1000);
+    private final ChunkCache cache = new ChunkCache(cachePool, 1000);
 
     private final SegmentSelection first = createSegment();
     private final SegmentSelection second = createSegment();
@@ -96,7 +100,7 @@ class ChunkCacheTest {
 
     @Test
     void keepsBlockOfChunkThatExceedsCache() {
-        CachedSegment segment = new ChunkCache(20_000)
+        CachedSegment segment = new ChunkCache(cachePool, 20_000)
                 .openTablet(new TabletId(1), List.of(createSegment(50_000)))
                 .getFirst();
         Column column = SCHEMA.columns().getLast();
@@ -108,6 +112,34 @@ class ChunkCacheTest {
         assertThat(block.getObject(1)).isEqualTo("name-2049");
         assertThat(readChunk.get()).isNotSameAs(readChunk.get());
         assertThat(segment.readBlock(0, column, 2, readChunk, _ -> {})).isSameAs(block);
+    }
+
+    @Test
+    void returnsBorrowedMemoryWhenAnotherPoolNeedsIt() {
+        var largeCache = new ChunkCache(cachePool, cachePool.getLimitBytes());
+        for (int tabletId = 1; tabletId <= 10; tabletId++) {
+            CachedSegment segment = largeCache
+                    .openTablet(new TabletId(tabletId), List.of(createSegment(1_000)))
+                    .getFirst();
+            Column column = SCHEMA.columns().getFirst();
+            segment.readBlock(0, column, 0, () -> segment.readChunk(0, column, false, _ -> {}), _ -> {});
+        }
+        assertThat(cachePool.getUsedBytes()).isGreaterThan(80_000);
+
+        root.createChild("loads", 0, 100_000).openReservation("a load").addBytes(70_000);
+
+        assertThat(cachePool.getUsedBytes()).isBetween(15_000L, 30_000L).isGreaterThan(largeCache.getSizeBytes());
+    }
+
+    @Test
+    void forgetsOldestTabletsWhenTheirSegmentsExceedTheGuarantee() {
+        CachedSegment oldest = cache.openTablet(new TabletId(1), List.of(first)).getFirst();
+        for (int tabletId = 2; tabletId < 1_000; tabletId++) {
+            cache.openTablet(new TabletId(tabletId), List.of(first));
+        }
+
+        assertThat(cachePool.getUsedBytes()).isBetween(1L, cachePool.getGuaranteedBytes());
+        assertThat(cache.openTablet(new TabletId(1), List.of(first))).doesNotContain(oldest);
     }
 
     @Test

@@ -5,8 +5,11 @@ import io.cinder.coordinator.consensus.ConsensusConfig;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.pipeline.PipelineConfig;
+import io.cinder.load.routine.RoutineLoadConfig;
+import io.cinder.query.engine.QueryConfig;
 import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
+import io.cinder.server.config.NodeConfig;
 import io.cinder.storage.StorageConfig;
 import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.storage.file.FileConfig;
@@ -24,11 +27,9 @@ record ClusterSettings(
         int rackCount,
         CoordinatorConfig coordinator,
         ConsensusConfig consensus,
-        StorageConfig storage,
-        LoadConfig load,
-        FileTaskConfig fileTasks,
-        RoutingConfig routing,
-        ScanConfig scan) {
+        NodeConfig node) {
+    private static final RoutineLoadConfig ROUTINE_LOADS =
+            new RoutineLoadConfig(Duration.ofMillis(500), Duration.ofSeconds(1), 2_000, 2_000, Duration.ofSeconds(10));
 
     static ClusterSettings drawSettings(RandomGenerator random) {
         return new ClusterSettings(
@@ -37,18 +38,30 @@ record ClusterSettings(
                 random.nextInt(1, 5),
                 drawCoordinatorConfig(random),
                 new ConsensusConfig(random.nextInt(30, 400), 1 << 20, 4 << 10, random.nextInt(2 << 10, 32 << 10)),
+                drawNodeConfig(random));
+    }
+
+    private static NodeConfig drawNodeConfig(RandomGenerator random) {
+        return new NodeConfig(
                 drawStorageConfig(random),
                 drawLoadConfig(random),
                 new FileTaskConfig(
                         /* slotCount= */ random.nextInt(1, 4),
                         /* chunkBytes= */ 64 << random.nextInt(4),
                         /* bufferBytes= */ 256 << random.nextInt(6)),
-                RoutingConfig.forHeap(1 << 30)
-                        .withResultLimits(
-                                random.nextBoolean() ? 16 << 10 : 8 << 20,
-                                random.nextBoolean() ? 16 << 10 : 64 << 20,
-                                64 << 20),
-                new ScanConfig(random.nextInt(32 << 10), ScanConfig.DEFAULT_MAX_SCAN_COUNT));
+                ROUTINE_LOADS,
+                drawQueryConfig(random));
+    }
+
+    private static QueryConfig drawQueryConfig(RandomGenerator random) {
+        QueryConfig defaults = QueryConfig.forHeap(1 << 30);
+        RoutingConfig routing = defaults.routing()
+                .withResultLimits(
+                        random.nextBoolean() ? 16 << 10 : 8 << 20,
+                        random.nextBoolean() ? 16 << 10 : 64 << 20,
+                        64 << 20);
+        var scan = new ScanConfig(random.nextInt(32 << 10), ScanConfig.DEFAULT_MAX_SCAN_COUNT);
+        return new QueryConfig(defaults.maxTotalMemoryBytes(), defaults.maxQueryMemoryBytes(), scan, routing);
     }
 
     private static CoordinatorConfig drawCoordinatorConfig(RandomGenerator random) {

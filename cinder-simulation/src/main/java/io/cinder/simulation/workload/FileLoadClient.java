@@ -18,8 +18,8 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
-import io.cinder.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +118,7 @@ final class FileLoadClient {
         }
 
         private void submit() {
-            Optional<SimulatedNode.Services> node =
+            Optional<NodeServices> node =
                     cluster.drawElement(cluster.getNodes()).findServices();
             if (node.isEmpty()) {
                 cluster.getClientScheduler().schedule(POLL_INTERVAL, this::submit);

@@ -9,7 +9,7 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
-import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.server.NodeServices;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
@@ -28,7 +28,7 @@ final class ReplicaScan {
     ///
     /// @param delay how long the snapshot stays open before it is read, while compaction may replace its segments
     static CompletableFuture<List<Payload.Row>> scanReplica(
-            SimulatedNode.Services node, int clusterEpoch, TabletId tabletId, long version, Duration delay) {
+            NodeServices node, int clusterEpoch, TabletId tabletId, long version, Duration delay) {
         // The scan service makes this check for queries.
         if (node.context().clusterEpoch() != clusterEpoch) {
             return CompletableFuture.failedFuture(new CinderException(

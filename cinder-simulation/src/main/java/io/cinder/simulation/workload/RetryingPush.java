@@ -13,6 +13,7 @@ import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.PushService;
+import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
@@ -58,7 +59,7 @@ final class RetryingPush {
     private void sendAttempt() {
         scheduleRetry(cluster.drawDuration(MAX_CLIENT_TIMEOUT_MILLIS));
         SimulatedNode node = cluster.drawElement(cluster.getNodes());
-        Optional<SimulatedNode.Services> services = node.findServices();
+        Optional<NodeServices> services = node.findServices();
         if (services.isEmpty()) {
             scheduleRetry(Duration.ofMillis(100));
             return;

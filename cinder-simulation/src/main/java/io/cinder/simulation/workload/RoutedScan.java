@@ -2,6 +2,8 @@ package io.cinder.simulation.workload;
 
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -9,7 +11,7 @@ import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.TabletSelector;
-import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.server.NodeServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,15 +24,17 @@ final class RoutedScan {
     private RoutedScan() {}
 
     /// Runs on the event loop of the query's node.
-    static CompletableFuture<List<Payload.Row>> scanTable(SimulatedNode.Services node, TableSnapshot table) {
+    static CompletableFuture<List<Payload.Row>> scanTable(NodeServices node, TableSnapshot table) {
         TableSchema schema = table.descriptor().getSchema();
+        MemoryPool pool = node.context().environment().memory().getPool(MemoryShare.QUERY);
         var plan = new PlanNode.TabletScan(schema.columns(), List.of());
-        DistributedScan scan = node.router()
+        DistributedScan scan = node.engine()
+                .getScanRouter()
                 .startScan(
                         plan,
                         TabletSelector.selectTablets(table, plan, null),
                         TIMEOUT,
-                        new QueryMemoryPool(Long.MAX_VALUE, Long.MAX_VALUE).openAccount());
+                        new QueryMemoryPool(pool, pool.getLimitBytes()).openAccount("a routed scan"));
         return readPages(scan, schema, new ArrayList<>()).whenComplete((_, _) -> scan.close());
     }
 

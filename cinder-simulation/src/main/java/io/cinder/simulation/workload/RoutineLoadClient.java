@@ -1,7 +1,5 @@
 package io.cinder.simulation.workload;
 
-import io.cinder.load.routine.RoutineLoadConfig;
-import io.cinder.load.routine.RoutineLoadService;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.CreateRoutineLoad;
 import io.cinder.protocol.routine.ListRoutineLoads;
@@ -15,8 +13,6 @@ import io.cinder.protocol.user.UserAccount;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.simulation.workload.PromiseViolation.Promise;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,8 +26,6 @@ import java.util.random.RandomGenerator;
 final class RoutineLoadClient {
     static final String TABLE = "events";
 
-    private static final RoutineLoadConfig CONFIG =
-            new RoutineLoadConfig(Duration.ofMillis(500), Duration.ofSeconds(1), 2_000, 2_000, Duration.ofSeconds(10));
     private static final RoutineLoadSpec SPEC = new RoutineLoadSpec(
             TABLE, "", List.of(), 3, new RoutineLoadSpec.ErrorTolerance(100, 1, 100), Map.of(), Map.of());
 
@@ -51,9 +45,7 @@ final class RoutineLoadClient {
     static SimulatedTopic connectNodes(SimulatedCluster cluster) {
         var topic = new SimulatedTopic();
         for (SimulatedNode node : cluster.getNodes()) {
-            node.addService(loader -> new RoutineLoadService(
-                            loader, _ -> topic.connect(loader.node().environment()), CONFIG, new PrometheusRegistry())
-                    .start());
+            node.setEventLogFactory(topic::connect);
         }
         return topic;
     }

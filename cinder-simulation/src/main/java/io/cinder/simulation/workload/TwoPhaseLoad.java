@@ -20,6 +20,7 @@ import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
@@ -211,7 +212,7 @@ final class TwoPhaseLoad {
     }
 
     /// A timeout closes the connection, but the request continues on its node. The next ones avoid that node.
-    private <T> CompletableFuture<T> callNode(Function<SimulatedNode.Services, CompletableFuture<T>> call) {
+    private <T> CompletableFuture<T> callNode(Function<NodeServices, CompletableFuture<T>> call) {
         SimulatedNode node = cluster.drawElement(cluster.getNodes().stream()
                 .filter(candidate -> !candidate.equals(lastSilentNode))
                 .toList());
@@ -228,7 +229,7 @@ final class TwoPhaseLoad {
         return result;
     }
 
-    private static TwoPhaseTransactions getTransactions(SimulatedNode.Services services) {
+    private static TwoPhaseTransactions getTransactions(NodeServices services) {
         return services.loader().transactions().getTwoPhaseTransactions();
     }
 

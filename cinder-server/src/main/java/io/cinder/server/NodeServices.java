@@ -1,0 +1,43 @@
+package io.cinder.server;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Futures;
+import io.cinder.load.Loader;
+import io.cinder.load.file.FileSource;
+import io.cinder.load.file.FileTaskRunner;
+import io.cinder.load.push.PushService;
+import io.cinder.load.routine.EventLog;
+import io.cinder.load.routine.RoutineLoadService;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.engine.DistributedQueryEngine;
+import io.cinder.server.config.NodeConfig;
+import io.cinder.storage.StorageService;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/// The running services of a node, below its client protocols. Servers and the simulation both start them here.
+public record NodeServices(
+        NodeContext context, StorageService storage, Loader loader, PushService pushes, DistributedQueryEngine engine) {
+    /// Runs on the event loop, and completes once storage has recovered.
+    ///
+    /// @param onTermination gets the reason why the node cannot continue, which may precede the result
+    public static CompletableFuture<NodeServices> start(
+            NodeContext context,
+            NodeConfig config,
+            FileSource.Factory fileSources,
+            EventLog.Connector eventLogs,
+            PrometheusRegistry registry,
+            Consumer<CinderException> onTermination) {
+        var storage = new StorageService(context, config.storage(), registry);
+        var loader = new Loader(context, config.load(), registry);
+        var pushes = new PushService(loader, registry);
+        var engine = new DistributedQueryEngine(context, storage.getReplicaReader(), config.query(), registry);
+        Futures.addCallback(storage.getTermination(), context.environment().scheduler(), onTermination, onTermination);
+        return storage.start().thenApply(_ -> {
+            var _ = new FileTaskRunner(context, config.fileTasks(), fileSources, storage.getPieceMerger(), registry);
+            new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
+            return new NodeServices(context, storage, loader, pushes, engine);
+        });
+    }
+}

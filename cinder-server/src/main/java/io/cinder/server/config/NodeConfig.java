@@ -1,0 +1,27 @@
+package io.cinder.server.config;
+
+import io.cinder.core.runtime.Environment;
+import io.cinder.load.LoadConfig;
+import io.cinder.load.file.FileTaskConfig;
+import io.cinder.load.routine.RoutineLoadConfig;
+import io.cinder.query.engine.QueryConfig;
+import io.cinder.storage.StorageConfig;
+
+/// The settings of all services of a node.
+public record NodeConfig(
+        StorageConfig storage,
+        LoadConfig load,
+        FileTaskConfig fileTasks,
+        RoutineLoadConfig routineLoads,
+        QueryConfig query) {
+    public static NodeConfig forMachine(Environment environment, int processorCount) {
+        long heapBytes = environment.memory().getPolicy().heapBytes();
+        LoadConfig load = LoadConfig.forMachine(heapBytes, processorCount);
+        return new NodeConfig(
+                StorageConfig.DEFAULT,
+                load,
+                FileTaskConfig.forMachine(heapBytes, environment.workers(), load.pipeline()),
+                RoutineLoadConfig.forHeap(heapBytes),
+                QueryConfig.forHeap(heapBytes));
+    }
+}
