@@ -220,10 +220,15 @@ public final class FileLoadCommands {
 
     private static void checkSameLoad(
             SubmitFileLoad command, TableId tableId, Fingerprint fingerprint, String labelState) {
-        if (!tableId.equals(command.begin().tableId()) || !fingerprint.equals(command.fingerprint())) {
+        if (!tableId.equals(command.begin().tableId())) {
+            // The user may have no privilege on that table, so the message omits labelState.
+            throw new CinderException(
+                    ErrorCode.LABEL_CONFLICT, "Label '%s' belongs to a load into another table".formatted(command.begin().label()));
+        }
+        if (!fingerprint.equals(command.fingerprint())) {
             throw new CinderException(
                     ErrorCode.LABEL_CONFLICT,
-                    "Label '%s' %s, from other or changed files, with other options or into another table"
+                    "Label '%s' %s, from other or changed files, or with other options"
                             .formatted(command.begin().label(), labelState));
         }
     }

@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import java.util.Set;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -19,24 +20,33 @@ final class DirectFileReader {
     /// Takes a solid-state disk under a millisecond, and stays in the processor's cache until it is copied.
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
+    private static final Set<OpenOption> DIRECT_OPTIONS = findDirectOptions();
+
     private DirectFileReader() {}
 
     /// Fills `target` with the bytes from `position` on, or throws `EOFException`.
     static void readFully(Path path, long position, ByteBuffer target) throws IOException {
         long endPosition = position + target.remaining();
         try {
+            readBlocks(path, endPosition, target, DIRECT_OPTIONS);
+        } catch (IOException | UnsupportedOperationException _) {
+            // A file system without direct I/O, or with larger blocks, refuses it. Any other failure recurs here.
+            readBlocks(path, endPosition, target, Set.of());
+        }
+    }
+
+    private static Set<OpenOption> findDirectOptions() {
+        try {
             // The JDK exports this class, but naming it causes a compiler warning that cannot be suppressed.
             Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
-            readBlocks(path, endPosition, target, (OpenOption)
-                    options.getField("DIRECT").get(null));
-        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
-            // A file system without direct I/O, or with larger blocks, refuses it. Any other failure recurs here.
-            readBlocks(path, endPosition, target);
+            return Set.of((OpenOption) options.getField("DIRECT").get(null));
+        } catch (ReflectiveOperationException _) {
+            return Set.of();
         }
     }
 
     /// Fills the rest of `target` with the bytes before `endPosition`.
-    private static void readBlocks(Path path, long endPosition, ByteBuffer target, OpenOption... options)
+    private static void readBlocks(Path path, long endPosition, ByteBuffer target, Set<OpenOption> options)
             throws IOException {
         long transferBytes = Math.min(MAX_TRANSFER_BYTES, (target.remaining() / BLOCK_BYTES + 2L) * BLOCK_BYTES);
         try (FileChannel channel = FileChannel.open(path, options);

@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.error.CinderException;
@@ -27,8 +28,11 @@ import java.util.TreeMap;
 /// @param fingerprint covers the options that determine rows, and each file's path, size and version; no
 ///     credentials
 public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFile> files, Fingerprint fingerprint) {
-    /// Files that are read with the same options. A file that several patterns match is loaded once.
+    /// Files that are read with the same options. A job reads a file once for each distinct set of options.
     public record DataDescription(List<String> patterns, Map<String, String> options) {}
+
+    /// Equal values yield the same rows.
+    private record FileRead(Object fileKey, String canonicalOptions) {}
 
     /// Lists the files and checks their options against the table. It blocks.
     ///
@@ -38,9 +42,10 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
         List<Map<String, String>> inputOptions = new ArrayList<>();
         List<InputPlan> inputPlans = new ArrayList<>();
         List<InputFile> files = new ArrayList<>();
+        Map<FileRead, String> urisByRead = new HashMap<>();
         var hasher = new FingerprintHasher("FILES " + mode);
         for (DataDescription description : descriptions) {
-            for (SourceFile file : listFiles(source, description, SubmitFileLoad.MAX_FILE_COUNT - files.size())) {
+            for (SourceFile file : listFiles(source, description)) {
                 Map<String, String> options = FileOptions.inferOptions(file.uri());
                 options.putAll(description.options());
                 if (!inputOptions.contains(options)) {
@@ -50,11 +55,15 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
                 }
                 int optionsIndex = inputOptions.indexOf(options);
                 InputPlan plan = inputPlans.get(optionsIndex);
+                String canonicalOptions = plan.getOptions().getCanonicalForm() + "\0" + options.getOrDefault(FileOptions.COLUMNS_FROM_PATH, "");
+                String earlierUri = urisByRead.putIfAbsent(new FileRead(readFileKey(source, file), canonicalOptions), file.uri());
+                if (earlierUri != null) {
+                    checkSameUri(earlierUri, file.uri());
+                    continue;
+                }
                 files.add(new InputFile(file, optionsIndex, isSplittable(plan)));
-                byte[] identity = String.join(
-                                "\0",
-                                plan.getOptions().getCanonicalForm(),
-                                options.getOrDefault(FileOptions.COLUMNS_FROM_PATH, ""),
+                checkFileCount(files.size(), file.uri());
+                byte[] identity = String.join("\0", canonicalOptions,
                                 file.uri(),
                                 Long.toString(file.sizeBytes()),
                                 file.version(),
@@ -77,27 +86,55 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
         return true;
     }
 
-    private static Collection<SourceFile> listFiles(FileSource source, DataDescription description, int maxCount) {
+    /// Neither path can be chosen, because paths supply column values.
+    private static void checkSameUri(String earlierUri, String uri) {
+        if (!earlierUri.equals(uri)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The load names one file twice through a link, as '%s' and as '%s'".formatted(earlierUri, uri));
+        }
+    }
+
+    private static Object readFileKey(FileSource source, SourceFile file) {
+        try {
+            return source.readFileKey(file);
+        } catch (IOException failure) {
+            throw createListingFailure(file.uri(), failure);
+        }
+    }
+
+    private static Collection<SourceFile> listFiles(FileSource source, DataDescription description) {
         Map<String, SourceFile> filesByUri = new TreeMap<>();
         for (String pattern : description.patterns()) {
-            List<SourceFile> matches;
-            try {
-                matches = source.listFiles(pattern, maxCount + 1);
-            } catch (IOException failure) {
-                throw new CinderException(
-                        ErrorCode.SOURCE_UNAVAILABLE, "Cannot list '%s': %s".formatted(pattern, failure), failure);
-            }
-            if (matches.isEmpty()) {
-                throw new CinderException(ErrorCode.INVALID_ARGUMENT, "No file matches '%s'".formatted(pattern));
-            }
-            matches.forEach(file -> filesByUri.put(file.uri(), file));
-            if (filesByUri.size() > maxCount) {
-                throw new CinderException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "With '%s', the load has more than maxFileCount=%d"
-                                .formatted(pattern, SubmitFileLoad.MAX_FILE_COUNT));
+            for (String alternative : BraceExpansion.expandPattern(pattern)) {
+                listMatches(source, alternative).forEach(file -> filesByUri.put(file.uri(), file));
+                checkFileCount(filesByUri.size(), pattern);
             }
         }
         return filesByUri.values();
+    }
+
+    private static List<SourceFile> listMatches(FileSource source, String pattern) {
+        try {
+            List<SourceFile> matches = source.listFiles(pattern, SubmitFileLoad.MAX_FILE_COUNT + 1);
+            if (matches.isEmpty()) {
+                throw new CinderException(ErrorCode.INVALID_ARGUMENT, "No file matches '%s'".formatted(pattern));
+            }
+            return matches;
+        } catch (IOException failure) {
+            throw createListingFailure(pattern, failure);
+        }
+    }
+
+    private static void checkFileCount(int fileCount, String pattern) {
+        if (fileCount > SubmitFileLoad.MAX_FILE_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "With '%s', the load has more than maxFileCount=%d".formatted(pattern, SubmitFileLoad.MAX_FILE_COUNT));
+        }
+    }
+
+    private static CinderException createListingFailure(String pattern, IOException failure) {
+        return new CinderException(ErrorCode.SOURCE_UNAVAILABLE, "Cannot list '%s': %s".formatted(pattern, failure), failure);
     }
 }

@@ -1,5 +1,7 @@
 package io.cinder.load.file;
 
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.error.CinderException;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,8 +23,18 @@ public interface FileSource extends AutoCloseable {
         return properties -> properties.isEmpty() ? new LocalFileSource(importDirectory) : new S3FileSource(properties);
     }
 
-    /// Returns up to `maxCount` of the files that match a URI with wildcards, in any order.
+    /// Returns up to `maxCount` of the files that match a URI with wildcards but without braces, in any order.
     List<SourceFile> listFiles(String pattern, int maxCount) throws IOException;
+
+    /// Returns a value that is equal for all paths of one listed file.
+    default Object readFileKey(SourceFile file) throws IOException {
+        return file.uri();
+    }
+
+    /// Returns a view that denies access to all files outside `subdirectory` of the import directory.
+    default FileSource restrictToSubdirectory(Path subdirectory) {
+        throw new CinderException(ErrorCode.ACCESS_DENIED, "Access denied: this source has no import directory");
+    }
 
     /// Fills `target` with the bytes from `position` on.
     ///

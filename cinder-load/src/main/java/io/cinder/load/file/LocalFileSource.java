@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -24,14 +25,25 @@ final class LocalFileSource implements FileSource {
     private static final String SCHEME = "file://";
 
     private final Path importDirectory;
+    private final Path subdirectory;
 
     LocalFileSource(@Nullable Path importDirectory) {
+        this(importDirectory, Path.of(""));
+    }
+
+    private LocalFileSource(@Nullable Path importDirectory, Path subdirectory) {
         if (importDirectory == null) {
             throw new CinderException(
                     ErrorCode.ACCESS_DENIED,
                     "Access denied: file:// paths need the node setting import-directory, and s3:// paths need WITH S3 (...)");
         }
         this.importDirectory = importDirectory.toAbsolutePath().normalize();
+        this.subdirectory = subdirectory;
+    }
+
+    @Override
+    public FileSource restrictToSubdirectory(Path child) {
+        return new LocalFileSource(importDirectory, subdirectory.resolve(child));
     }
 
     @Override
@@ -41,37 +53,38 @@ final class LocalFileSource implements FileSource {
         Path directory = Path.of(prefix.substring(0, prefix.lastIndexOf('/') + 1));
         // This comes first, so that the answer never tells whether an outside path exists.
         checkInside(
-                directory.startsWith(importDirectory) || directory.startsWith(importDirectory.toRealPath()), pattern);
+                directory.startsWith(importDirectory.resolve(subdirectory)) || directory.startsWith(resolveRoot()), pattern);
         if (!Files.isDirectory(directory)) {
             return List.of();
         }
-        resolveLinks(directory);
-        Map<Path, SourceFile> filesByRealPath = new LinkedHashMap<>();
-        try (Stream<Path> paths = Files.find(
-                directory,
-                pathPattern.getMaxDepth(),
-                (path, attributes) ->
-                        !attributes.isDirectory() && !attributes.isOther() && pathPattern.matchesPath(path.toString()),
-                FileVisitOption.FOLLOW_LINKS)) {
+        resolveLinks(directory, pattern);
+        List<SourceFile> files = new ArrayList<>();
+        try (Stream<Path> paths = pathPattern.hasWildcard()
+                ? Files.find(
+                        directory,
+                        pathPattern.getMaxDepth(),
+                        (path, attributes) -> !attributes.isDirectory() && !attributes.isOther() && pathPattern.matchesPath(path.toString()),
+                        FileVisitOption.FOLLOW_LINKS)
+                : Stream.of(Path.of(prefix)).filter(Files::isRegularFile)) {
             for (Path path : paths.limit(maxCount).toList()) {
-                Path realPath = resolveLinks(path);
-                SourceFile duplicate = filesByRealPath.put(realPath, describeFile(SCHEME + path, realPath));
-                if (duplicate != null) {
-                    throw new CinderException(
-                            ErrorCode.INVALID_ARGUMENT,
-                            "'%s' matches one file twice through a symbolic link, as '%s' and as '%s'"
-                                    .formatted(pattern, duplicate.uri(), SCHEME + path));
-                }
+                files.add(describeFile(SCHEME + path, resolveLinks(path, pattern)));
             }
         } catch (UncheckedIOException failure) {
             throw requireNonNull(failure.getCause());
         }
-        return List.copyOf(filesByRealPath.values());
+        return files;
+    }
+
+    @Override
+    public Object readFileKey(SourceFile file) throws IOException {
+        Path path = parsePath(file.uri());
+        Object inode = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+        return inode != null ? inode : path.toRealPath();
     }
 
     @Override
     public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
-        Path path = resolveLinks(parsePath(file.uri()));
+        Path path = resolveLinks(parsePath(file.uri()), file.uri());
         try {
             DirectFileReader.readFully(path, position, target);
         } catch (EOFException _) {
@@ -93,9 +106,15 @@ final class LocalFileSource implements FileSource {
         return Path.of(uri.substring(SCHEME.length())).normalize();
     }
 
-    private Path resolveLinks(Path path) throws IOException {
+    /// Does not follow links in `subdirectory`, because they could lead to the files of another table.
+    private Path resolveRoot() throws IOException {
+        return importDirectory.toRealPath().resolve(subdirectory);
+    }
+
+    /// @param uri appears in a denial instead of `path`, which could reveal the name of an outside file
+    private Path resolveLinks(Path path, String uri) throws IOException {
         Path realPath = path.toRealPath();
-        checkInside(realPath.startsWith(importDirectory.toRealPath()), SCHEME + path);
+        checkInside(realPath.startsWith(resolveRoot()), uri);
         return realPath;
     }
 
@@ -103,7 +122,7 @@ final class LocalFileSource implements FileSource {
         if (!isInside) {
             throw new CinderException(
                     ErrorCode.ACCESS_DENIED,
-                    "Access denied: '%s' is not a file under the import directory %s".formatted(uri, importDirectory));
+                    "Access denied: '%s' is not a file under the import directory %s".formatted(uri, importDirectory.resolve(subdirectory)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.cinder.core.error.CinderException;
@@ -7,25 +8,57 @@ import io.cinder.core.error.ErrorCode;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
 
-/// A path with the wildcards `*`, `**`, `?`, `[a-z]` and `{a,b}`.
+/// A path with the wildcards `*`, `**`, `?`, `[a-z]` and `[^a-z]`, after [BraceExpansion].
 final class PathPattern {
-    private static final CharMatcher SPECIAL_CHARACTERS = CharMatcher.anyOf("*?[{\\");
+    /// Twice the longest path of Linux. It bounds the memory of an expansion.
+    private static final int MAX_LENGTH = 8_192;
+
+    private static final CharMatcher SPECIAL_CHARACTERS = CharMatcher.anyOf("*?[\\");
+
+    /// An escaped character, a character class, a directory named `**`, or one character.
+    private static final Pattern TOKEN = Pattern.compile("\\\\.|\\[[^]]*+]|(?<![^/])\\*\\*/|.", Pattern.DOTALL);
+
+    /// The kinds of name that would double rows or load half of one. Spark, Hive and Impala stage output under a
+    /// leading `.` or `_`, but `_name=value` is a partition. Copy tools mark an incomplete file with a suffix.
+    private static final List<Predicate<String>> HIDDEN_NAME_RULES = List.of(
+            name -> name.startsWith("."),
+            Pattern.compile("^_(?!\\w*=)").asPredicate(),
+            Pattern.compile("\\.(_COPYING_|tmp|inprogress|filepart|crdownload)$").asPredicate());
+
+    private record NamePattern(String text, PathMatcher matcher) {}
 
     private final String pattern;
     private final PathMatcher matcher;
+    private final int wildcardNameStart;
+    private final List<NamePattern> wildcardNames;
 
     PathPattern(String pattern) {
         this.pattern = pattern;
-        try {
-            this.matcher = FileSystems.getDefault().getPathMatcher("glob:" + pattern);
-        } catch (PatternSyntaxException failure) {
-            throw new CinderException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "Invalid path pattern '%s': %s".formatted(pattern, failure.getDescription()),
-                    failure);
+        matcher = compileGlob(pattern);
+        wildcardNameStart = getLiteralPrefix().lastIndexOf('/') + 1;
+        wildcardNames = Splitter.on('/')
+                .splitToStream(pattern.substring(wildcardNameStart))
+                .map(name -> new NamePattern(name, compileGlob(name)))
+                .toList();
+    }
+
+    static List<String> splitTokens(String pattern) {
+        if (pattern.length() > MAX_LENGTH) {
+            throw createSyntaxError(Ascii.truncate(pattern, 100, "..."), "it exceeds maxLength=" + MAX_LENGTH);
         }
+        return TOKEN.matcher(pattern).results().map(MatchResult::group).toList();
+    }
+
+    static CinderException createSyntaxError(String pattern, String cause) {
+        return new CinderException(
+                ErrorCode.INVALID_ARGUMENT, "Invalid path pattern '%s': %s".formatted(pattern, cause));
     }
 
     /// Returns the text before the first wildcard.
@@ -34,30 +67,43 @@ final class PathPattern {
         return index < 0 ? pattern : pattern.substring(0, index);
     }
 
+    boolean hasWildcard() {
+        return SPECIAL_CHARACTERS.matchesAnyOf(pattern);
+    }
+
     /// Returns how many levels below the directory of the literal prefix a match can lie.
     int getMaxDepth() {
-        return pattern.contains("**")
-                ? Integer.MAX_VALUE
-                : CharMatcher.is('/')
-                                .countIn(pattern.substring(getLiteralPrefix().length()))
-                        + 1;
+        return pattern.contains("**") ? Integer.MAX_VALUE : wildcardNames.size();
     }
 
-    /// A wildcard skips hidden files and directories, unless the pattern starts a name with the same character.
     boolean matchesPath(String path) {
-        if (path.endsWith("/") || !matcher.matches(Path.of(path))) {
-            return false;
-        }
-        int wildcardNameStart = getLiteralPrefix().lastIndexOf('/') + 1;
-        String wildcardNames = "/" + pattern.substring(wildcardNameStart);
-        return Splitter.on('/')
-                .splitToStream(path.substring(wildcardNameStart))
-                .noneMatch(name -> isHidden(name) && !wildcardNames.contains("/" + name.charAt(0)));
+        return !path.endsWith("/")
+                && matcher.matches(Path.of(path))
+                && Splitter.on('/').splitToStream(path.substring(wildcardNameStart)).allMatch(this::acceptsName);
     }
 
-    /// Spark and Hadoop leave the output of failed attempts in `_temporary` and `.spark-staging`, and file servers keep
-    /// copies in `.snapshot`. Loading those would double rows.
-    private static boolean isHidden(String name) {
-        return name.startsWith(".") || name.equals("_SUCCESS") || name.equals("_temporary");
+    /// A hidden name needs a matching name in the pattern that states its prefix or suffix.
+    private boolean acceptsName(String name) {
+        return HIDDEN_NAME_RULES.stream()
+                .filter(rule -> rule.test(name))
+                .allMatch(rule -> wildcardNames.stream()
+                        .anyMatch(stated -> rule.test(stated.text()) && stated.matcher().matches(Path.of(name))));
+    }
+
+    private static PathMatcher compileGlob(String pattern) {
+        String glob = splitTokens(pattern).stream().map(PathPattern::translateToken).collect(Collectors.joining());
+        try {
+            return FileSystems.getDefault().getPathMatcher("glob:" + glob);
+        } catch (PatternSyntaxException failure) {
+            throw createSyntaxError(pattern, failure.getDescription());
+        }
+    }
+
+    /// Unlike a shell, the JDK reads `^` as a member of the class, and requires a directory for `**/`.
+    private static String translateToken(String token) {
+        if (token.startsWith("[^")) {
+            return "[!" + token.substring(2);
+        }
+        return token.equals("**/") ? "{**/,}" : token;
     }
 }

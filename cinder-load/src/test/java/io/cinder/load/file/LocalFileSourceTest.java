@@ -41,14 +41,27 @@ class LocalFileSourceTest {
     void matchesWildcardsAndSkipsHiddenNames() throws IOException {
         assertThat(listNames("day/*")).containsExactlyInAnyOrder("day/a.csv", "day/b.json");
         assertThat(listNames("day/**.csv")).containsExactlyInAnyOrder("day/a.csv", "day/late/c.csv");
-        assertThat(listNames("latest/{a,z}.cs?")).containsExactly("latest/a.csv");
+        assertThat(listNames("latest/[az].cs?")).containsExactly("latest/a.csv");
         assertThat(listNames("missing/*")).isEmpty();
         assertThat(listNames("day/.snapshot/*")).containsExactly("day/.snapshot/a.csv");
     }
 
     @Test
-    void refusesPatternThatMatchesOneFileTwice() {
-        assertThatThrownBy(() -> listNames("*/a.csv")).hasMessageContainingAll("twice", "day/a.csv", "latest/a.csv");
+    void restrictedSourceListsItsSubdirectory() throws IOException {
+        FileSource source = new LocalFileSource(importDirectory).restrictToSubdirectory(Path.of("day/late"));
+
+        assertThat(source.listFiles("file://" + importDirectory + "/day/late/*", 100)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"day/a.csv", "day/missing.csv", "day/late/../a.csv", "day/late*/*", "day/late/*/*.json", "**"})
+    void restrictedSourceRevealsNoOtherFile(String pattern) throws IOException {
+        Files.createSymbolicLink(importDirectory.resolve("day/late/parent"), importDirectory.resolve("day"));
+        FileSource source = new LocalFileSource(importDirectory).restrictToSubdirectory(Path.of("day/late"));
+
+        assertThatThrownBy(() -> source.listFiles("file://" + importDirectory + "/" + pattern, 100))
+                .hasMessageContaining("Access denied")
+                .hasMessageNotContaining("b.json");
     }
 
     @ParameterizedTest

@@ -1,5 +1,10 @@
 package io.cinder.server.fileload;
 
+import io.cinder.sql.statement.RowFilter;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.protocol.user.Grant;
+import java.util.function.Predicate;
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -53,8 +58,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
     public StatementResult executeStatement(FileLoadStatement statement, StatementContext context) {
         return switch (statement) {
             case FileLoadStatement.LoadLabel load -> submitJob(load, context);
-            case FileLoadStatement.ShowLoad show ->
-                FileLoadListing.createTable().createResult(listJobs(show.databaseName(), context), show.filter());
+            case FileLoadStatement.ShowLoad show -> listJobs(show.databaseName(), _ -> true, show.filter(), context);
             case FileLoadStatement.CancelLoad cancel -> cancelJobs(cancel, context);
         };
     }
@@ -81,7 +85,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         FileLoadPlan plan;
         try (FileSource source = sources.openSource(sourceProperties)) {
             plan = FileLoadPlan.create(
-                    source,
+                    restrictSource(source, context.getAccount(), context.readDatabase(databaseName).name(), table.getName()),
                     descriptions,
                     table.definition(),
                     overwrite == null ? "append" : "overwrite " + overwrite.partitionKeys());
@@ -107,6 +111,15 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
     }
 
+    /// A load reveals its files through its rows and its errors, so grants on a table give access only to its files.
+    private static FileSource restrictSource(FileSource source, UserAccount account, String databaseName, String tableName) {
+        if (account.hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL)) {
+            return source;
+        }
+        return source.restrictToSubdirectory(
+                account.hasPrivilege(Privilege.LOAD, databaseName, Grant.ALL) ? Path.of(databaseName) : Path.of(databaseName, tableName));
+    }
+
     private static String getTableName(FileLoadStatement.LoadLabel load) {
         String name = load.descriptions().getFirst().tableName();
         if (!load.descriptions().stream()
@@ -118,19 +131,23 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         return name;
     }
 
-    private static List<FileLoadStatus> listJobs(@Nullable String databaseName, StatementContext context) {
+    private static StatementResult listJobs(
+            @Nullable String databaseName, Predicate<FileLoadStatus> condition, RowFilter filter, StatementContext context) {
         DatabaseDescriptor database = context.readDatabase(databaseName);
-        return context.callCoordinator(new ListFileLoads(database.id())).jobs().stream()
-                .filter(job -> context.getAccount().hasPrivilege(Privilege.LOAD, database.name(), job.tableName()))
+        UserAccount account = context.getAccount();
+        List<FileLoadStatus> jobs = context.callCoordinator(new ListFileLoads(database.id())).jobs().stream()
+                .filter(job -> account.hasPrivilege(Privilege.LOAD, database.name(), job.tableName()))
+                .filter(condition)
                 .toList();
+        return FileLoadListing.createTable(job -> job.transaction().userName().equals(account.name())
+                        || account.hasPrivilege(Privilege.SELECT, database.name(), job.tableName()))
+                .createResult(jobs, filter);
     }
 
     /// Counts only the jobs that did abort, because a commit can come first.
     private static StatementResult cancelJobs(FileLoadStatement.CancelLoad cancel, StatementContext context) {
-        List<FileLoadStatus> running = listJobs(cancel.databaseName(), context).stream()
-                .filter(job -> job.transaction().status() instanceof TransactionRecord.Running)
-                .toList();
-        var matches = (StatementResult.Rows) FileLoadListing.createTable().createResult(running, cancel.filter());
+        var matches = (StatementResult.Rows) listJobs(
+                cancel.databaseName(), job -> job.transaction().status() instanceof TransactionRecord.Running, cancel.filter(), context);
         long cancelledCount = 0;
         while (matches.rows().hasNext()) {
             var id = new TransactionId(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.cinder.protocol.fileload.FileLoadStatus;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.server.sql.ResultTable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The columns of `SHOW LOAD`, with the names of Doris.
@@ -11,9 +12,12 @@ final class FileLoadListing {
     /// Loading the splits takes about this share of a job's time, and merging them takes the rest.
     private static final int SPLIT_PHASE_PERCENT = 90;
 
+    private static final String HIDDEN_ERROR = "The error of another user's job needs the SELECT privilege";
+
     private FileLoadListing() {}
 
-    static ResultTable<FileLoadStatus> createTable() {
+    /// @param showsInput whether the user may see the paths and values in the errors of a job
+    static ResultTable<FileLoadStatus> createTable(Predicate<FileLoadStatus> showsInput) {
         return new ResultTable<FileLoadStatus>()
                 .addNumber("JobId", job -> job.transaction().id().value())
                 .addText("Label", job -> job.transaction().label())
@@ -34,11 +38,11 @@ final class FileLoadListing {
                 .addText(
                         "ErrorMsg",
                         job -> job.transaction().status() instanceof TransactionRecord.Aborted aborted
-                                ? aborted.reason()
+                                ? (showsInput.test(job) ? aborted.reason() : HIDDEN_ERROR)
                                 : null)
                 .addTime("CreateTime", job -> job.transaction().beginEpochMillis())
                 .addTime("LoadFinishTime", FileLoadListing::findFinishEpochMillis)
-                .addText("JobDetails", FileLoadListing::formatDetails)
+                .addText("JobDetails", job -> formatDetails(job, showsInput.test(job)))
                 .addNumber("TransactionId", job -> job.transaction().id().value());
     }
 
@@ -64,7 +68,7 @@ final class FileLoadListing {
                 : job.progress().counters().loadedRowCount();
     }
 
-    private static String formatDetails(FileLoadStatus job) {
+    private static String formatDetails(FileLoadStatus job, boolean showsInput) {
         FileLoadStatus.Progress progress = job.progress();
         return JsonNodeFactory.instance
                 .objectNode()
@@ -79,7 +83,7 @@ final class FileLoadListing {
                 .put("Splits", progress.splitCount())
                 .put("CompletedSplits", progress.completedSplitCount())
                 .put("RepeatedSplits", progress.repeatedSplitCount())
-                .put("FirstRejectedRow", job.firstRejection())
+                .put("FirstRejectedRow", showsInput ? job.firstRejection() : null)
                 .toString();
     }
 

@@ -1,5 +1,7 @@
 package io.cinder.tests.fileload;
 
+import io.cinder.client.ClientConfig;
+import io.cinder.client.CinderClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -200,6 +202,28 @@ class FileLoadTest {
         assertThat(runJob(statement).details().path("RemovedRows").asInt()).isEqualTo(3);
         cluster.getClient().pushBatch(Push.ofText(database, "sales", "new", "1000,2027-01-01,\n"));
         assertThat(cluster.queryRows(database, TOTALS)).containsExactly("3|1108");
+    }
+
+    @Test
+    void revealsOnlyFilesOfItsTableToUserWithLoadPrivilege() throws IOException {
+        writeFile("salaries/a.csv", "confidential,2027-01-01,\n");
+        writeFile("sales/a.csv", "1,2027-01-01,\n");
+        String userName = database + "_loader";
+        cluster.getClient().executeStatement(null, "CREATE USER %s IDENTIFIED BY 'loader-password'".formatted(userName));
+        cluster.getClient().executeStatement(null, "GRANT LOAD ON %s.sales TO %s".formatted(database, userName));
+        assertThat(runJob("LOAD LABEL nightly (DATA INFILE ('DIRECTORY/salaries/a.csv') INTO TABLE sales)").errorMessage())
+                .contains("confidential");
+
+        try (var client = new CinderClient(ClientConfig.of(
+                cluster.getLocalCluster().getClientConfig().nodeUrls(), userName, "loader-password"))) {
+            var ownJob = new RemoteFileLoad(client, database, "own");
+            assertThatThrownBy(() -> ownJob.submit("sales", List.of("file://" + directory + "/salaries/a.csv"), Map.of(), Map.of()))
+                    .hasMessageContainingAll("Access denied", directory + "/sales");
+            ownJob.submit("sales", List.of("file://" + directory + "/sales/*"), Map.of(), Map.of());
+
+            assertThat(ownJob.waitUntilEnded(_ -> {}).state()).isEqualTo("FINISHED");
+            assertThat(client.executeQuery(database, "SHOW LOAD").rows()).hasSize(2).asString().doesNotContain("confidential");
+        }
     }
 
     @Test

@@ -1,0 +1,102 @@
+package io.cinder.load.file;
+
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.TableDefinition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.load.file.FileLoadPlan.DataDescription;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FileLoadPlanTest {
+    private static final TableDefinition TABLE = new TableDefinition("items",
+            new TableSchema(1, List.of(new Column(0, "id", DataType.INT, false)), List.of(0), List.of(0), 1, null), 1, Map.of());
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void createFiles() throws IOException {
+        for (String name : List.of(
+                "f1", "f2", "f3", "f5", "m09", "m10", "x{1}",
+                "out/a.csv", "out/b.csv._COPYING_", "out/_c.csv", "out/_day=1/d.csv", "out/_day=1/_temporary/d.csv",
+                "out/__magic_job-1/a.csv", "out/_impala_insert_staging/_c.csv", "out/_tmp.day=1/a.csv")) {
+            Files.createDirectories(directory.resolve(name).getParent());
+            Files.writeString(directory.resolve(name), "1\n");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            f{1..3,5}        | f1 f2 f3 f5
+            f{3..2,2}        | f2 f3
+            m{09..10}        | m09 m10
+            f[^1]            | f2 f3 f5
+            f[!1]            | f2 f3 f5
+            x\\{1}           | x{1}
+            x[{]1}           | x{1}
+            out/*            | out/a.csv
+            out/**           | out/_day=1/d.csv out/a.csv
+            out/**/*.csv     | out/_day=1/d.csv out/a.csv
+            out/_day=*/**    | out/_day=1/d.csv
+            out/**/_*.csv    | out/_c.csv
+            out/*._COPYING_  | out/b.csv._COPYING_
+            """)
+    void selectsFilesByPattern(String pattern, String expectedNames) {
+        assertThat(String.join(" ", listNames(describeFiles(pattern, Map.of())))).isEqualTo(expectedNames);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            f{1,7}                   | /f7'
+            f{1..5}                  | /f4'
+            f{a..c,1}                | /fa..c'
+            f{1,{2,3}}               | nested
+            f{1,2                    | closing brace
+            f[1                      | Invalid path pattern
+            f{1..999999999999999999} | maxAlternativeCount
+            f{1..100}{1..100}        | maxAlternativeCount
+            """)
+    void refusesPatternThatCannotBeLoadedWhole(String pattern, String expectedMessage) {
+        assertThatThrownBy(() -> listNames(describeFiles(pattern, Map.of()))).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void loadsFileOfTwoDescriptionsOnceUnlessTheirOptionsDiffer() {
+        assertThat(listNames(describeFiles("f[12]", Map.of()), describeFiles("f[23]", Map.of("format", "CSV"))))
+                .containsExactly("f1", "f2", "f3");
+        assertThat(listNames(describeFiles("f1", Map.of("where", "id < 0")), describeFiles("f1", Map.of("where", "id > 0"))))
+                .containsExactly("f1", "f1");
+    }
+
+    @Test
+    void refusesOneFileUnderTwoPaths() throws IOException {
+        Files.createSymbolicLink(directory.resolve("symbolic1"), directory.resolve("f1"));
+        Files.createLink(directory.resolve("hard2"), directory.resolve("f2"));
+
+        assertThatThrownBy(() -> listNames(describeFiles("*1", Map.of()))).hasMessageContainingAll("twice", "/f1", "/symbolic1");
+        assertThatThrownBy(() -> listNames(describeFiles("f2", Map.of()), describeFiles("hard2", Map.of())))
+                .hasMessageContainingAll("twice", "/f2", "/hard2");
+    }
+
+    private DataDescription describeFiles(String pattern, Map<String, String> options) {
+        return new DataDescription(List.of("file://" + directory + "/" + pattern), options);
+    }
+
+    private List<String> listNames(DataDescription... descriptions) {
+        return FileLoadPlan.create(new LocalFileSource(directory), List.of(descriptions), TABLE, "append").files().stream()
+                .map(file -> file.source().uri().replace("file://" + directory + "/", ""))
+                .toList();
+    }
+}
