@@ -49,6 +49,21 @@ request timeout ended no task, and the new records before the old position were 
 The same change closed two smaller holes. A missing record was always blamed on compaction, and a log that was too short
 at the check could grow past the position before the next fetch.
 
+That check first paused healthy jobs: 13 of 20 resumes with 8 partitions and 2 MB of backlog each. It assumed that the client
+reports a next offset only for partitions that advanced. But a response that reaches its size limit is empty for the other
+partitions, and the client reports those too, without a leader epoch. So the record counts as missing only once the offset
+has passed it. The same wrong assumption replaced stored leader epochs by none, which turned off Kafka's own check.
+
+A job that had loaded nothing had no record to compare. Its first task could have read one, but a paused job has no task, so
+the statement that sets the start reads it.
+
+## Schema changes
+
+A job without `COLUMNS` mapped fields to the table's current columns, so `DROP COLUMN` with `ADD COLUMN` shifted them. The
+job now stores the columns of its creation. That alone moves the fault: a producer that follows the new schema sends the
+same number of fields, which shift the other way. So an equal column count pauses the job. With another count, the field
+count of each record already rejects the wrong layout.
+
 ## Compressed records
 
 The client limits a poll by compressed bytes and by record count. With 50 gzip records of 300 KB, a batch that was limited

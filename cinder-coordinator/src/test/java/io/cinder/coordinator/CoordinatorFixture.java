@@ -19,6 +19,8 @@ import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.ListCoordinators;
+import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -35,6 +37,7 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
@@ -43,6 +46,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Three real coordinators over a log whose leader the test chooses, with scripted nodes and a real client.
@@ -107,6 +111,20 @@ final class CoordinatorFixture {
 
     void advanceSeconds(int seconds) {
         simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    /// Lets the current leader finalize an upgrade, for which it asks `members` for their feature levels.
+    void serveMemberList(List<Address> members) {
+        group.getLeader()
+                .process()
+                .getRpc()
+                .registerHandler(
+                        ListCoordinators.class,
+                        _ -> CompletableFuture.completedFuture(new ListCoordinators.Response(members.stream()
+                                .map(address -> new CoordinatorStatus(
+                                        address.host(), address, ListCoordinators.Role.FOLLOWER, true, 0))
+                                .toList())));
+        advanceSeconds(1);
     }
 
     UUID createRequestId() {

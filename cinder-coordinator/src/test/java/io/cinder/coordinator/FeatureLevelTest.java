@@ -6,14 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.FinalizeUpgrade;
-import io.cinder.protocol.membership.ListCoordinators;
-import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,17 +23,7 @@ class FeatureLevelTest {
 
     @BeforeEach
     void serveMemberList() {
-        cluster.group
-                .getLeader()
-                .process()
-                .getRpc()
-                .registerHandler(
-                        ListCoordinators.class,
-                        _ -> CompletableFuture.completedFuture(new ListCoordinators.Response(members.stream()
-                                .map(address -> new CoordinatorStatus(
-                                        address.host(), address, ListCoordinators.Role.FOLLOWER, true, 0))
-                                .toList())));
-        cluster.advanceSeconds(1);
+        cluster.serveMemberList(members);
     }
 
     @Test

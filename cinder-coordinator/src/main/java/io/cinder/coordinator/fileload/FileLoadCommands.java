@@ -223,7 +223,9 @@ public final class FileLoadCommands {
         if (!tableId.equals(command.begin().tableId())) {
             // The user may have no privilege on that table, so the message omits labelState.
             throw new CinderException(
-                    ErrorCode.LABEL_CONFLICT, "Label '%s' belongs to a load into another table".formatted(command.begin().label()));
+                    ErrorCode.LABEL_CONFLICT,
+                    "Label '%s' belongs to a load into another table"
+                            .formatted(command.begin().label()));
         }
         if (!fingerprint.equals(command.fingerprint())) {
             throw new CinderException(

@@ -8,6 +8,7 @@ import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.routine.AddTopicPartitions;
 import io.cinder.protocol.routine.AlterRoutineLoad;
 import io.cinder.protocol.routine.CreateRoutineLoad;
@@ -93,7 +94,8 @@ final class JobCommands {
                 State.RUNNING,
                 "",
                 epochMillis,
-                epochMillis);
+                epochMillis,
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? jobs.listColumnNames(command.tableId()) : List.of());
         setStart(job, command.start());
         jobIds.advanceTo(job.getId());
         jobs.putJob(job);
@@ -136,7 +138,7 @@ final class JobCommands {
                     "Routine load '%s' already loads topic '%s' into this table; stop it, or set offset_group to a new name to load the records twice"
                             .formatted(conflictingJob.get().name(), key.topic()));
         }
-        offsets.putOffsets(key, offsets.resolveRequest(key, job.spec(), request));
+        offsets.applyRequest(key, job.spec(), request, jobs.inferScope(key));
     }
 
     private void setState(SetRoutineLoadState command) {

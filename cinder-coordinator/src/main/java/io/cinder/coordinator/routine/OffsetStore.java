@@ -9,15 +9,19 @@ import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.routine.OffsetRequest;
+import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The consumed offsets. They belong to a table and a topic, not to a job, so they outlive jobs. Confined to the
 /// event loop.
@@ -37,70 +41,86 @@ final class OffsetStore {
         }
     }
 
-    private record Entry(Key key, TopicOffsets offsets) {}
+    /// The widest choice of partitions that a job has made under a key.
+    enum Scope {
+        LISTED_PARTITIONS,
+        ALL_PARTITIONS
+    }
+
+    /// @param scope null if no job has set its start at feature level 2
+    private record Entry(
+            Key key, TopicOffsets offsets, @Nullable Scope scope) {}
 
     private static final String OVERRIDE_ADVICE = "add \"force\" = \"true\" to accept that";
 
+    private final StateStore store;
     private final StoredMap<Entry> storedEntries;
-    private final Map<Key, TopicOffsets> offsetsByKey = new LinkedHashMap<>();
+    private final Map<Key, Entry> entriesByKey = new LinkedHashMap<>();
 
     OffsetStore(StateStore store) {
+        this.store = store;
         storedEntries = store.openMap(RecordType.TOPIC_OFFSETS, Entry.class);
-        storedEntries.forEachValue(entry -> offsetsByKey.put(entry.key(), entry.offsets()));
+        storedEntries.forEachValue(entry -> entriesByKey.put(entry.key(), entry));
     }
 
     /// Returns the offsets of all partitions that any job has consumed under the key of `job`.
     TopicOffsets getOffsets(RoutineLoadJob job) {
-        return requireNonNull(offsetsByKey.get(Key.of(job)));
+        return requireNonNull(entriesByKey.get(Key.of(job))).offsets();
     }
 
     void putOffsets(Key key, TopicOffsets offsets) {
-        offsetsByKey.put(key, offsets);
-        storedEntries.putValue(key.encodeKey(), new Entry(key, offsets));
+        putEntry(new Entry(key, offsets, requireNonNull(entriesByKey.get(key)).scope()));
     }
 
     Stream<TableId> streamTableIds() {
-        return offsetsByKey.keySet().stream().map(Key::tableId).distinct();
+        return entriesByKey.keySet().stream().map(Key::tableId).distinct();
     }
 
     void removeTable(TableId tableId) {
-        for (Key key : List.copyOf(offsetsByKey.keySet())) {
+        for (Key key : List.copyOf(entriesByKey.keySet())) {
             if (key.tableId().equals(tableId)) {
-                offsetsByKey.remove(key);
+                entriesByKey.remove(key);
                 storedEntries.deleteValue(key.encodeKey());
             }
         }
     }
 
     boolean hasOtherTopicId(Key key, String topicId) {
-        TopicOffsets stored = offsetsByKey.get(key);
-        return stored != null && !stored.topicId().equals(topicId);
+        Entry stored = entriesByKey.get(key);
+        return stored != null && !stored.offsets().topicId().equals(topicId);
     }
 
-    /// Returns the offsets after `request`, or throws if they would skip or repeat records without `force`.
-    TopicOffsets resolveRequest(Key key, RoutineLoadSpec spec, OffsetRequest request) {
-        TopicOffsets none = new TopicOffsets(request.topicId(), Map.of());
+    /// Stores the offsets after `request`, or throws if they would skip or repeat records without `force`.
+    ///
+    /// @param inferredScope applies to stored offsets that have no scope
+    void applyRequest(Key key, RoutineLoadSpec spec, OffsetRequest request, Scope inferredScope) {
+        var none = new Entry(key, new TopicOffsets(request.topicId(), Map.of()), Scope.LISTED_PARTITIONS);
         boolean recreated = hasOtherTopicId(key, request.topicId());
         if (recreated && !request.force()) {
             throw createError(
                     "Topic '%s' was recreated after its offsets were stored, so a new start may skip or repeat records; %s"
                             .formatted(key.topic(), OVERRIDE_ADVICE));
         }
-        TopicOffsets stored = recreated ? none : offsetsByKey.getOrDefault(key, none);
+        Entry previous = recreated ? none : entriesByKey.getOrDefault(key, none);
+        TopicOffsets stored = previous.offsets();
+        boolean hasLevel2 = store.getFeatureLevel() >= FeatureLevel.LEVEL_2;
+        Scope previousScope =
+                Objects.requireNonNullElse(previous.scope(), hasLevel2 ? inferredScope : Scope.ALL_PARTITIONS);
+        Map<Integer, RecordChecksum> precedingRecords = hasLevel2 ? request.precedingRecords() : Map.of();
+        // A partition that was added between two jobs on all partitions is read whole, whatever the default says.
+        boolean continuesAllPartitions = spec.partitions().isEmpty() && previousScope == Scope.ALL_PARTITIONS;
         Map<Integer, TopicOffsets.Position> changes = new TreeMap<>();
         for (int partition : spec.listPartitions(request.partitionCount())) {
             Long storedOffset = stored.getOffsets().get(partition);
             Long explicitOffset = request.explicitOffsets().get(partition);
-            if (storedOffset == null) {
-                // A partition that was added between two jobs is read whole, whatever the default says.
-                boolean isAddedPartition =
-                        spec.partitions().isEmpty() && !stored.positions().isEmpty();
-                long offset = explicitOffset != null
-                        ? explicitOffset
-                        : isAddedPartition ? 0 : getDefaultOffset(request, partition);
-                changes.put(partition, TopicOffsets.Position.of(offset));
-            } else if (explicitOffset != null && request.force()) {
-                changes.put(partition, TopicOffsets.Position.of(explicitOffset));
+            if (storedOffset == null && explicitOffset == null && continuesAllPartitions) {
+                changes.put(partition, TopicOffsets.Position.of(0));
+            } else if (storedOffset == null || (explicitOffset != null && request.force())) {
+                long offset = explicitOffset != null ? explicitOffset : getDefaultOffset(request, partition);
+                changes.put(
+                        partition,
+                        new TopicOffsets.Position(
+                                offset, TopicOffsets.Position.NO_LEADER_EPOCH, precedingRecords.get(partition)));
             } else if (explicitOffset != null && !explicitOffset.equals(storedOffset)) {
                 throw createError(
                         "Starting partition %d at offset %d would %s offsets %d-%d; omit the offsets to continue from the stored ones, or %s"
@@ -113,7 +133,13 @@ final class OffsetStore {
                                         OVERRIDE_ADVICE));
             }
         }
-        return stored.withPositions(changes);
+        Scope scope = spec.partitions().isEmpty() ? Scope.ALL_PARTITIONS : previousScope;
+        putEntry(new Entry(key, stored.withPositions(changes), hasLevel2 ? scope : null));
+    }
+
+    private void putEntry(Entry entry) {
+        entriesByKey.put(entry.key(), entry);
+        storedEntries.putValue(entry.key().encodeKey(), entry);
     }
 
     private static long getDefaultOffset(OffsetRequest request, int partition) {

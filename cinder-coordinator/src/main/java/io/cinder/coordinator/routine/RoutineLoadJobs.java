@@ -11,7 +11,9 @@ import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.schema.Column;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.routine.CommitRoutineBatch;
 import io.cinder.protocol.routine.JobEpoch;
 import io.cinder.protocol.routine.ListRoutineLoads;
@@ -35,6 +37,10 @@ public final class RoutineLoadJobs {
     /// Deletes the jobs and offsets of a dropped table.
     @TypeId(650)
     record RemoveTableJobs(TableId tableId) implements Command<Empty> {}
+
+    /// Records the current columns of its table in a job that was created at feature level 1.
+    @TypeId(610)
+    record RecordJobColumns(long jobId) implements Command<Empty> {}
 
     private final StateStore store;
     private final CatalogState catalog;
@@ -62,18 +68,42 @@ public final class RoutineLoadJobs {
                 CommitRoutineBatch.class,
                 new BatchCommitter(this, offsets, statistics, transactions, committer)::commitBatch);
         handlers.addInternalCommand(RemoveTableJobs.class, this::removeTableJobs);
+        handlers.addInternalCommand(RecordJobColumns.class, this::recordJobColumns);
         handlers.addRead(ListRoutineLoads.class, this::listJobs);
         handlers.addRead(
                 ListSkippedRecords.class,
                 read -> new ListSkippedRecords.Response(statistics.listSkippedRecords(read.jobId())));
     }
 
-    /// Returns a command for each dropped table that still has offsets.
-    public List<Command<?>> planRemovals() {
-        return offsets.streamTableIds()
+    /// Returns a command for each dropped table that still has offsets, and for each job that lacks its column names.
+    List<Command<?>> planMaintenance() {
+        Stream<Command<?>> removals = offsets.streamTableIds()
                 .filter(tableId -> catalog.findTable(tableId).isEmpty())
-                .<Command<?>>map(RemoveTableJobs::new)
+                .map(RemoveTableJobs::new);
+        Stream<Command<?>> upgrades = streamActiveJobs()
+                .filter(job -> job.columnNames().isEmpty() && store.getFeatureLevel() >= FeatureLevel.LEVEL_2)
+                .map(job -> new RecordJobColumns(job.getId()));
+        return Stream.concat(removals, upgrades).toList();
+    }
+
+    /// Returns no names for a dropped table.
+    List<String> listColumnNames(TableId tableId) {
+        return catalog.findTable(tableId).stream()
+                .flatMap(table -> table.getDescriptor().getSchema().columns().stream())
+                .map(Column::name)
                 .toList();
+    }
+
+    /// Derives the scope from the retained jobs. Without any, it returns the scope that skips no records.
+    OffsetStore.Scope inferScope(OffsetStore.Key key) {
+        List<RoutineLoadJob> retained = jobsById.values().stream()
+                .filter(job -> OffsetStore.Key.of(job).equals(key))
+                .toList();
+        return retained.isEmpty()
+                        || retained.stream()
+                                .anyMatch(job -> job.spec().partitions().isEmpty())
+                ? OffsetStore.Scope.ALL_PARTITIONS
+                : OffsetStore.Scope.LISTED_PARTITIONS;
     }
 
     Optional<RoutineLoadJob> findJob(long jobId) {
@@ -124,6 +154,12 @@ public final class RoutineLoadJobs {
                             job, getOffsets(job), totals.counters(), totals.commitCount());
                 })
                 .toList());
+    }
+
+    private void recordJobColumns(RecordJobColumns command) {
+        findJob(command.jobId())
+                .filter(job -> job.columnNames().isEmpty())
+                .ifPresent(job -> putJob(job.withColumnNames(listColumnNames(job.tableId()))));
     }
 
     private void removeTableJobs(RemoveTableJobs command) {

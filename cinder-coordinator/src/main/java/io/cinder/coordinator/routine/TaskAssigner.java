@@ -84,7 +84,7 @@ public final class TaskAssigner {
         if (logTimeMillis - termStartMillis >= ADOPTION_MILLIS && !pollsByNode.isEmpty()) {
             jobs.streamActiveJobs().forEach(job -> placeJob(job, logTimeMillis));
         }
-        return jobs.planRemovals();
+        return jobs.planMaintenance();
     }
 
     private void placeJob(RoutineLoadJob job, long logTimeMillis) {

@@ -1,6 +1,5 @@
 package io.cinder.load.file;
 
-import java.util.Set;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Set;
 
 /// Reads local input files with direct I/O, where their file system supports it.
 ///

@@ -1,6 +1,5 @@
 package io.cinder.load.file;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.error.CinderException;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,19 +55,18 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
                 }
                 int optionsIndex = inputOptions.indexOf(options);
                 InputPlan plan = inputPlans.get(optionsIndex);
-                String canonicalOptions = plan.getOptions().getCanonicalForm() + "\0" + options.getOrDefault(FileOptions.COLUMNS_FROM_PATH, "");
-                String earlierUri = urisByRead.putIfAbsent(new FileRead(readFileKey(source, file), canonicalOptions), file.uri());
+                String canonicalOptions = plan.getOptions().getCanonicalForm() + "\0"
+                        + options.getOrDefault(FileOptions.COLUMNS_FROM_PATH, "");
+                String earlierUri =
+                        urisByRead.putIfAbsent(new FileRead(readFileKey(source, file), canonicalOptions), file.uri());
                 if (earlierUri != null) {
                     checkSameUri(earlierUri, file.uri());
                     continue;
                 }
                 files.add(new InputFile(file, optionsIndex, isSplittable(plan)));
                 checkFileCount(files.size(), file.uri());
-                byte[] identity = String.join("\0", canonicalOptions,
-                                file.uri(),
-                                Long.toString(file.sizeBytes()),
-                                file.version(),
-                                "")
+                byte[] identity = String.join(
+                                "\0", canonicalOptions, file.uri(), Long.toString(file.sizeBytes()), file.version(), "")
                         .getBytes(UTF_8);
                 hasher.addPayload(identity, 0, identity.length);
             }
@@ -130,11 +129,13 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
         if (fileCount > SubmitFileLoad.MAX_FILE_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "With '%s', the load has more than maxFileCount=%d".formatted(pattern, SubmitFileLoad.MAX_FILE_COUNT));
+                    "With '%s', the load has more than maxFileCount=%d"
+                            .formatted(pattern, SubmitFileLoad.MAX_FILE_COUNT));
         }
     }
 
     private static CinderException createListingFailure(String pattern, IOException failure) {
-        return new CinderException(ErrorCode.SOURCE_UNAVAILABLE, "Cannot list '%s': %s".formatted(pattern, failure), failure);
+        return new CinderException(
+                ErrorCode.SOURCE_UNAVAILABLE, "Cannot list '%s': %s".formatted(pattern, failure), failure);
     }
 }

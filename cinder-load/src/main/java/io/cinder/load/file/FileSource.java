@@ -1,7 +1,7 @@
 package io.cinder.load.file;
 
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;

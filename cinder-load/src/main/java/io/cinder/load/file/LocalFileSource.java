@@ -1,6 +1,5 @@
 package io.cinder.load.file;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -14,9 +13,8 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,8 @@ final class LocalFileSource implements FileSource {
         Path directory = Path.of(prefix.substring(0, prefix.lastIndexOf('/') + 1));
         // This comes first, so that the answer never tells whether an outside path exists.
         checkInside(
-                directory.startsWith(importDirectory.resolve(subdirectory)) || directory.startsWith(resolveRoot()), pattern);
+                directory.startsWith(importDirectory.resolve(subdirectory)) || directory.startsWith(resolveRoot()),
+                pattern);
         if (!Files.isDirectory(directory)) {
             return List.of();
         }
@@ -63,7 +62,9 @@ final class LocalFileSource implements FileSource {
                 ? Files.find(
                         directory,
                         pathPattern.getMaxDepth(),
-                        (path, attributes) -> !attributes.isDirectory() && !attributes.isOther() && pathPattern.matchesPath(path.toString()),
+                        (path, attributes) -> !attributes.isDirectory()
+                                && !attributes.isOther()
+                                && pathPattern.matchesPath(path.toString()),
                         FileVisitOption.FOLLOW_LINKS)
                 : Stream.of(Path.of(prefix)).filter(Files::isRegularFile)) {
             for (Path path : paths.limit(maxCount).toList()) {
@@ -122,7 +123,8 @@ final class LocalFileSource implements FileSource {
         if (!isInside) {
             throw new CinderException(
                     ErrorCode.ACCESS_DENIED,
-                    "Access denied: '%s' is not a file under the import directory %s".formatted(uri, importDirectory.resolve(subdirectory)));
+                    "Access denied: '%s' is not a file under the import directory %s"
+                            .formatted(uri, importDirectory.resolve(subdirectory)));
         }
     }
 

@@ -30,7 +30,8 @@ final class PathPattern {
     private static final List<Predicate<String>> HIDDEN_NAME_RULES = List.of(
             name -> name.startsWith("."),
             Pattern.compile("^_(?!\\w*=)").asPredicate(),
-            Pattern.compile("\\.(_COPYING_|tmp|inprogress|filepart|crdownload)$").asPredicate());
+            Pattern.compile("\\.(_COPYING_|tmp|inprogress|filepart|crdownload)$")
+                    .asPredicate());
 
     private record NamePattern(String text, PathMatcher matcher) {}
 
@@ -79,7 +80,9 @@ final class PathPattern {
     boolean matchesPath(String path) {
         return !path.endsWith("/")
                 && matcher.matches(Path.of(path))
-                && Splitter.on('/').splitToStream(path.substring(wildcardNameStart)).allMatch(this::acceptsName);
+                && Splitter.on('/')
+                        .splitToStream(path.substring(wildcardNameStart))
+                        .allMatch(this::acceptsName);
     }
 
     /// A hidden name needs a matching name in the pattern that states its prefix or suffix.
@@ -87,11 +90,13 @@ final class PathPattern {
         return HIDDEN_NAME_RULES.stream()
                 .filter(rule -> rule.test(name))
                 .allMatch(rule -> wildcardNames.stream()
-                        .anyMatch(stated -> rule.test(stated.text()) && stated.matcher().matches(Path.of(name))));
+                        .anyMatch(stated ->
+                                rule.test(stated.text()) && stated.matcher().matches(Path.of(name))));
     }
 
     private static PathMatcher compileGlob(String pattern) {
-        String glob = splitTokens(pattern).stream().map(PathPattern::translateToken).collect(Collectors.joining());
+        String glob =
+                splitTokens(pattern).stream().map(PathPattern::translateToken).collect(Collectors.joining());
         try {
             return FileSystems.getDefault().getPathMatcher("glob:" + glob);
         } catch (PatternSyntaxException failure) {

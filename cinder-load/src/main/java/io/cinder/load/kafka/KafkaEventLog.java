@@ -5,6 +5,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.routine.EventBatch;
 import io.cinder.load.routine.EventLog;
+import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.rpc.Empty;
@@ -49,6 +50,11 @@ public final class KafkaEventLog implements EventLog {
     @Override
     public CompletableFuture<Map<Integer, Long>> findOffsets(Collection<Integer> partitions, OffsetQuery query) {
         return submitCall(() -> getAdmin().findOffsets(partitions, query));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, RecordChecksum>> readPrecedingRecords(Map<Integer, Long> startOffsets) {
+        return submitCall(() -> PrecedingRecords.readChecksums(decryptSpec(), startOffsets));
     }
 
     @Override

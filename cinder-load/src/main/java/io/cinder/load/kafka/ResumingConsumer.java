@@ -80,11 +80,16 @@ final class ResumingConsumer implements AutoCloseable {
                 records.nextOffsets().keySet().containsAll(records.partitions()),
                 "The consumer gave no next offset for one of partitions=%s",
                 records.partitions());
+        // A response that reaches its size limit is empty for the remaining partitions. The client reports those too,
+        // with an unchanged offset and no leader epoch, which says nothing about their logs.
+        Map<Integer, Long> previousOffsets = batch.getEnd().getOffsets();
         records.nextOffsets().forEach((partition, next) -> {
             if (uncheckedPositions.containsKey(partition)) {
-                checkLastRecord(partition, records.records(partition));
-                seekToStoredPosition(partition);
-            } else {
+                if (next.offset() > getLastRecord(partition).offset()) {
+                    checkLastRecord(partition, records.records(partition));
+                    seekToStoredPosition(partition);
+                }
+            } else if (next.offset() > requireNonNull(previousOffsets.get(partition.partition()))) {
                 addRecords(records.records(partition), batch);
                 batch.advancePartition(
                         partition.partition(), next.offset(), next.leaderEpoch().orElse(Position.NO_LEADER_EPOCH));
@@ -125,8 +130,7 @@ final class ResumingConsumer implements AutoCloseable {
         boolean intact = records.stream()
                 .filter(record -> record.offset() == expected.offset())
                 .findFirst()
-                .map(record ->
-                        expected.equals(RecordChecksum.of(record.offset(), record.timestamp(), getValue(record))))
+                .map(record -> expected.equals(computeChecksum(record)))
                 .orElseGet(mayBeCompacted::getAsBoolean);
         if (!intact) {
             throw EventLog.createDiscontinuity(
@@ -172,6 +176,10 @@ final class ResumingConsumer implements AutoCloseable {
                     new EventBatch.Event(record.partition(), record.offset(), leaderEpoch, record.timestamp()),
                     getValue(record));
         }
+    }
+
+    static RecordChecksum computeChecksum(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        return RecordChecksum.of(record.offset(), record.timestamp(), getValue(record));
     }
 
     /// A tombstone has the empty value.

@@ -53,7 +53,7 @@ final class TopicAdmin implements AutoCloseable {
         return new EventLog.Topic(description.topicId().toString(), partitionCount);
     }
 
-    /// Also returns true if the credentials may not read the topic's settings.
+    /// Throws if the credentials may not read the topic's settings, because a guess could hide a truncation.
     boolean mayBeCompacted() {
         var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try {
@@ -63,7 +63,10 @@ final class TopicAdmin implements AutoCloseable {
             return policy == null || !TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
         } catch (UncheckedExecutionException failure) {
             if (failure.getCause() instanceof AuthorizationException) {
-                return true;
+                throw new CinderException(
+                        ErrorCode.LOG_DISCONTINUITY,
+                        "A loaded record of topic '%s' is missing after a compaction or a truncation. To determine which, grant the job's Kafka user DescribeConfigs on the topic, and resume"
+                                .formatted(topic));
             }
             throw failure;
         }

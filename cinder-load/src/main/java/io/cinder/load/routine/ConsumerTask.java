@@ -102,8 +102,8 @@ final class ConsumerTask {
     /// Runs on a worker. Binding turns `NOW()` into a constant, so a mapping that uses it is bound for each
     /// batch.
     private Binding bindTarget(TaskContext.Target target) {
-        Function<Instant, RowMapping> mappingAtTime =
-                time -> EventEncoder.createMapping(job.spec(), target.table().definition(), time);
+        Function<Instant, RowMapping> mappingAtTime = time -> EventEncoder.createMapping(
+                job.spec(), job.columnNames(), target.table().definition(), time);
         InstantSource clock = context.loader().node().environment().wallClock();
         RowMapping mapping = mappingAtTime.apply(clock.instant());
         return new Binding(

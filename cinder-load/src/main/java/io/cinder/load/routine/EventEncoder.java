@@ -1,9 +1,13 @@
 package io.cinder.load.routine;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.format.InputDialect;
+import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.format.ParseResult;
 import io.cinder.format.RejectedRow;
@@ -16,11 +20,16 @@ import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.sql.statement.SqlText;
 import io.cinder.storage.segment.EncodedSegment;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Turns one batch of records into segments, on a worker.
@@ -28,6 +37,7 @@ public final class EventEncoder {
     private static final Column PARTITION = new Column(0, "__kafka_partition", DataType.INT, false);
     private static final Column OFFSET = new Column(1, "__kafka_offset", DataType.BIGINT, false);
     private static final Column TIMESTAMP = new Column(2, "__kafka_timestamp", DataType.DATETIME, true);
+    private static final List<Column> ORIGIN_COLUMNS = List.of(PARTITION, OFFSET, TIMESTAMP);
 
     private static final long MAX_TIMESTAMP_MILLIS =
             Instant.parse("9999-12-30T00:00:00Z").toEpochMilli();
@@ -51,12 +61,37 @@ public final class EventEncoder {
     }
 
     /// Binds a job's options to its table, or throws if they do not fit it. It may compile expressions.
-    public static RowMapping createMapping(RoutineLoadSpec spec, TableDefinition table, Instant currentTime) {
-        return RowMapping.create(
-                InputOptions.parse(spec.properties(), InputDialect.NATIVE),
-                table,
-                List.of(PARTITION, OFFSET, TIMESTAMP),
-                currentTime);
+    ///
+    /// @param columnNames the columns of the table when the job was created; empty for the current columns
+    public static RowMapping createMapping(
+            RoutineLoadSpec spec, List<String> columnNames, TableDefinition table, Instant currentTime) {
+        InputOptions options = InputOptions.parse(spec.properties(), InputDialect.NATIVE);
+        boolean isPositional =
+                options.format() == InputFormat.CSV || !options.jsonPaths().isEmpty();
+        boolean columnsChanged = !columnNames.isEmpty()
+                && !columnNames.equals(Lists.transform(table.schema().columns(), Column::name));
+        if (isPositional && options.fieldNames().isEmpty() && columnsChanged) {
+            if (options.format() == InputFormat.CSV
+                    && columnNames.size() == table.schema().columns().size()) {
+                // Records of the old and of the new layout have the same field count, so either guess can shift fields.
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "The table had the columns %s when the job was created; name the fields of the remaining records with ALTER ROUTINE LOAD ... COLUMNS (...), and resume"
+                                .formatted(columnNames));
+            }
+            Map<String, String> properties = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            properties.putAll(spec.properties());
+            properties.put("columns", formatColumnsOption(columnNames, options.assignments()));
+            options = InputOptions.parse(properties, InputDialect.NATIVE);
+        }
+        return RowMapping.create(options, table, ORIGIN_COLUMNS, currentTime);
+    }
+
+    private static String formatColumnsOption(List<String> columnNames, List<String> assignments) {
+        Stream<String> fields = columnNames.stream()
+                .filter(name -> ORIGIN_COLUMNS.stream().map(Column::name).noneMatch(name::equalsIgnoreCase))
+                .map(SqlText::quoteIdentifier);
+        return Stream.concat(fields, assignments.stream()).collect(Collectors.joining(","));
     }
 
     /// @param allowsSkipping if false, `batch` is cut before its first invalid record, so that the job stops just

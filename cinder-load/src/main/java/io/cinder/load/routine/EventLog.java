@@ -2,6 +2,7 @@ package io.cinder.load.routine;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.time.Instant;
@@ -51,6 +52,12 @@ public interface EventLog {
     CompletableFuture<Topic> describeTopic();
 
     CompletableFuture<Map<Integer, Long>> findOffsets(Collection<Integer> partitions, OffsetQuery query);
+
+    /// Identifies the last record before each of `startOffsets`, with which [#fetchBatch] detects a rewritten log. A
+    /// log that is never rewritten need not return any.
+    default CompletableFuture<Map<Integer, RecordChecksum>> readPrecedingRecords(Map<Integer, Long> startOffsets) {
+        return CompletableFuture.completedFuture(Map.of());
+    }
 
     /// Reads committed records from `start` on, until they have `maxBytes` or a short time has passed.
     ///

@@ -12,6 +12,7 @@ import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.ReportJobError;
 import io.cinder.protocol.routine.RoutineLoadJob;
+import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +67,11 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
 
     /// Asks the coordinator to pause `job`. If the request is lost, the error recurs and is reported again.
     void pauseJob(RoutineLoadJob job, TopicOffsets offsets, String reason) {
-        LOG.warn("Pausing routineLoad={} jobId={}: {}", job.name(), job.getId(), reason);
+        LOG.warn(
+                "Pausing routineLoad={} jobId={}: {}",
+                job.name(),
+                job.getId(),
+                SkippedRecord.redactPauseReason(reason));
         Futures.addCallback(
                 callCoordinator(
                         new ReportJobError(job.epoch(), offsets, Ascii.truncate(reason, MAX_REASON_LENGTH, "..."))),

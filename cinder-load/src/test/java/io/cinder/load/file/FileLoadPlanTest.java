@@ -1,13 +1,13 @@
 package io.cinder.load.file;
 
-import io.cinder.core.schema.DataType;
-import io.cinder.core.schema.Column;
-import io.cinder.core.schema.TableSchema;
-import io.cinder.protocol.metadata.TableDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.load.file.FileLoadPlan.DataDescription;
+import io.cinder.protocol.metadata.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FileLoadPlanTest {
-    private static final TableDefinition TABLE = new TableDefinition("items",
-            new TableSchema(1, List.of(new Column(0, "id", DataType.INT, false)), List.of(0), List.of(0), 1, null), 1, Map.of());
+    private static final TableDefinition TABLE = new TableDefinition(
+            "items",
+            new TableSchema(1, List.of(new Column(0, "id", DataType.INT, false)), List.of(0), List.of(0), 1, null),
+            1,
+            Map.of());
 
     @TempDir
     Path directory;
@@ -29,9 +32,21 @@ class FileLoadPlanTest {
     @BeforeEach
     void createFiles() throws IOException {
         for (String name : List.of(
-                "f1", "f2", "f3", "f5", "m09", "m10", "x{1}",
-                "out/a.csv", "out/b.csv._COPYING_", "out/_c.csv", "out/_day=1/d.csv", "out/_day=1/_temporary/d.csv",
-                "out/__magic_job-1/a.csv", "out/_impala_insert_staging/_c.csv", "out/_tmp.day=1/a.csv")) {
+                "f1",
+                "f2",
+                "f3",
+                "f5",
+                "m09",
+                "m10",
+                "x{1}",
+                "out/a.csv",
+                "out/b.csv._COPYING_",
+                "out/_c.csv",
+                "out/_day=1/d.csv",
+                "out/_day=1/_temporary/d.csv",
+                "out/__magic_job-1/a.csv",
+                "out/_impala_insert_staging/_c.csv",
+                "out/_tmp.day=1/a.csv")) {
             Files.createDirectories(directory.resolve(name).getParent());
             Files.writeString(directory.resolve(name), "1\n");
         }
@@ -54,7 +69,8 @@ class FileLoadPlanTest {
             out/*._COPYING_  | out/b.csv._COPYING_
             """)
     void selectsFilesByPattern(String pattern, String expectedNames) {
-        assertThat(String.join(" ", listNames(describeFiles(pattern, Map.of())))).isEqualTo(expectedNames);
+        assertThat(String.join(" ", listNames(describeFiles(pattern, Map.of()))))
+                .isEqualTo(expectedNames);
     }
 
     @ParameterizedTest
@@ -76,7 +92,8 @@ class FileLoadPlanTest {
     void loadsFileOfTwoDescriptionsOnceUnlessTheirOptionsDiffer() {
         assertThat(listNames(describeFiles("f[12]", Map.of()), describeFiles("f[23]", Map.of("format", "CSV"))))
                 .containsExactly("f1", "f2", "f3");
-        assertThat(listNames(describeFiles("f1", Map.of("where", "id < 0")), describeFiles("f1", Map.of("where", "id > 0"))))
+        assertThat(listNames(
+                        describeFiles("f1", Map.of("where", "id < 0")), describeFiles("f1", Map.of("where", "id > 0"))))
                 .containsExactly("f1", "f1");
     }
 
@@ -85,7 +102,8 @@ class FileLoadPlanTest {
         Files.createSymbolicLink(directory.resolve("symbolic1"), directory.resolve("f1"));
         Files.createLink(directory.resolve("hard2"), directory.resolve("f2"));
 
-        assertThatThrownBy(() -> listNames(describeFiles("*1", Map.of()))).hasMessageContainingAll("twice", "/f1", "/symbolic1");
+        assertThatThrownBy(() -> listNames(describeFiles("*1", Map.of())))
+                .hasMessageContainingAll("twice", "/f1", "/symbolic1");
         assertThatThrownBy(() -> listNames(describeFiles("f2", Map.of()), describeFiles("hard2", Map.of())))
                 .hasMessageContainingAll("twice", "/f2", "/hard2");
     }
@@ -95,7 +113,9 @@ class FileLoadPlanTest {
     }
 
     private List<String> listNames(DataDescription... descriptions) {
-        return FileLoadPlan.create(new LocalFileSource(directory), List.of(descriptions), TABLE, "append").files().stream()
+        return FileLoadPlan.create(new LocalFileSource(directory), List.of(descriptions), TABLE, "append")
+                .files()
+                .stream()
                 .map(file -> file.source().uri().replace("file://" + directory + "/", ""))
                 .toList();
     }

@@ -50,11 +50,13 @@ class LocalFileSourceTest {
     void restrictedSourceListsItsSubdirectory() throws IOException {
         FileSource source = new LocalFileSource(importDirectory).restrictToSubdirectory(Path.of("day/late"));
 
-        assertThat(source.listFiles("file://" + importDirectory + "/day/late/*", 100)).hasSize(1);
+        assertThat(source.listFiles("file://" + importDirectory + "/day/late/*", 100))
+                .hasSize(1);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"day/a.csv", "day/missing.csv", "day/late/../a.csv", "day/late*/*", "day/late/*/*.json", "**"})
+    @ValueSource(
+            strings = {"day/a.csv", "day/missing.csv", "day/late/../a.csv", "day/late*/*", "day/late/*/*.json", "**"})
     void restrictedSourceRevealsNoOtherFile(String pattern) throws IOException {
         Files.createSymbolicLink(importDirectory.resolve("day/late/parent"), importDirectory.resolve("day"));
         FileSource source = new LocalFileSource(importDirectory).restrictToSubdirectory(Path.of("day/late"));

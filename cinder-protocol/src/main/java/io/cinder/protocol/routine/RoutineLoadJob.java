@@ -1,12 +1,15 @@
 package io.cinder.protocol.routine;
 
 import io.cinder.core.id.TableId;
+import java.util.List;
 
 /// The definition and state of a routine load.
 ///
 /// @param userName the owner, who created or last altered the job
 /// @param reason why the job entered its state
 /// @param changeEpochMillis when it did
+/// @param columnNames the table's columns when the job was created, which name the fields of its records unless `spec`
+///     does; empty at feature level 1
 public record RoutineLoadJob(
         JobEpoch epoch,
         String name,
@@ -16,7 +19,8 @@ public record RoutineLoadJob(
         State state,
         String reason,
         long createEpochMillis,
-        long changeEpochMillis) {
+        long changeEpochMillis,
+        List<String> columnNames) {
     public enum State {
         RUNNING,
         PAUSED,
@@ -35,7 +39,16 @@ public record RoutineLoadJob(
     /// Returns the job in its next epoch.
     public RoutineLoadJob withState(State newState, String newReason, long epochMillis) {
         return new RoutineLoadJob(
-                getNextEpoch(), name, tableId, userName, spec, newState, newReason, createEpochMillis, epochMillis);
+                getNextEpoch(),
+                name,
+                tableId,
+                userName,
+                spec,
+                newState,
+                newReason,
+                createEpochMillis,
+                epochMillis,
+                columnNames);
     }
 
     /// Returns the job in its next epoch.
@@ -49,7 +62,22 @@ public record RoutineLoadJob(
                 state,
                 reason,
                 createEpochMillis,
-                changeEpochMillis);
+                changeEpochMillis,
+                columnNames);
+    }
+
+    public RoutineLoadJob withColumnNames(List<String> newColumnNames) {
+        return new RoutineLoadJob(
+                epoch,
+                name,
+                tableId,
+                userName,
+                spec,
+                state,
+                reason,
+                createEpochMillis,
+                changeEpochMillis,
+                newColumnNames);
     }
 
     private JobEpoch getNextEpoch() {

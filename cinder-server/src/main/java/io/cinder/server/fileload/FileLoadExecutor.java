@@ -1,10 +1,5 @@
 package io.cinder.server.fileload;
 
-import io.cinder.sql.statement.RowFilter;
-import io.cinder.protocol.user.UserAccount;
-import io.cinder.protocol.user.Grant;
-import java.util.function.Predicate;
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -28,17 +23,22 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
+import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.security.PropertyCipher;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.FileLoadStatement;
 import io.cinder.sql.statement.QualifiedName;
+import io.cinder.sql.statement.RowFilter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Runs file load statements. The job itself belongs to the coordinator, and does not depend on this node.
@@ -85,7 +85,11 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         FileLoadPlan plan;
         try (FileSource source = sources.openSource(sourceProperties)) {
             plan = FileLoadPlan.create(
-                    restrictSource(source, context.getAccount(), context.readDatabase(databaseName).name(), table.getName()),
+                    restrictSource(
+                            source,
+                            context.getAccount(),
+                            context.readDatabase(databaseName).name(),
+                            table.getName()),
                     descriptions,
                     table.definition(),
                     overwrite == null ? "append" : "overwrite " + overwrite.partitionKeys());
@@ -112,12 +116,15 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
     }
 
     /// A load reveals its files through its rows and its errors, so grants on a table give access only to its files.
-    private static FileSource restrictSource(FileSource source, UserAccount account, String databaseName, String tableName) {
+    private static FileSource restrictSource(
+            FileSource source, UserAccount account, String databaseName, String tableName) {
         if (account.hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL)) {
             return source;
         }
         return source.restrictToSubdirectory(
-                account.hasPrivilege(Privilege.LOAD, databaseName, Grant.ALL) ? Path.of(databaseName) : Path.of(databaseName, tableName));
+                account.hasPrivilege(Privilege.LOAD, databaseName, Grant.ALL)
+                        ? Path.of(databaseName)
+                        : Path.of(databaseName, tableName));
     }
 
     private static String getTableName(FileLoadStatement.LoadLabel load) {
@@ -132,7 +139,10 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
     }
 
     private static StatementResult listJobs(
-            @Nullable String databaseName, Predicate<FileLoadStatus> condition, RowFilter filter, StatementContext context) {
+            @Nullable String databaseName,
+            Predicate<FileLoadStatus> condition,
+            RowFilter filter,
+            StatementContext context) {
         DatabaseDescriptor database = context.readDatabase(databaseName);
         UserAccount account = context.getAccount();
         List<FileLoadStatus> jobs = context.callCoordinator(new ListFileLoads(database.id())).jobs().stream()
@@ -147,7 +157,10 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
     /// Counts only the jobs that did abort, because a commit can come first.
     private static StatementResult cancelJobs(FileLoadStatement.CancelLoad cancel, StatementContext context) {
         var matches = (StatementResult.Rows) listJobs(
-                cancel.databaseName(), job -> job.transaction().status() instanceof TransactionRecord.Running, cancel.filter(), context);
+                cancel.databaseName(),
+                job -> job.transaction().status() instanceof TransactionRecord.Running,
+                cancel.filter(),
+                context);
         long cancelledCount = 0;
         while (matches.rows().hasNext()) {
             var id = new TransactionId(

@@ -69,11 +69,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
             case RoutineLoadStatement.Stop(QualifiedName job) -> setState(job, State.STOPPED, context);
             case RoutineLoadStatement.Show show -> showJobs(show, context);
             case RoutineLoadStatement.ShowErrors(QualifiedName job, RowFilter filter) ->
-                SKIPPED_RECORDS.createResult(
-                        context.callCoordinator(new ListSkippedRecords(
-                                        readJob(job, context).getJob().getId()))
-                                .records(),
-                        filter);
+                showErrors(readJob(job, context), filter, context);
         };
     }
 
@@ -95,7 +91,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         StartProperties start = StartProperties.extractFrom(sourceProperties);
         RoutineLoadSpec spec =
                 RoutineLoadProperties.parseSpec(statement.settings().properties(), sourceProperties);
-        ValueCaster caster = EventEncoder.createMapping(spec, table.definition(), Instant.now())
+        ValueCaster caster = EventEncoder.createMapping(spec, List.of(), table.definition(), Instant.now())
                 .getInputPlan()
                 .getCaster();
         OffsetRequest offsets = start.resolveOffsets(connect(spec, context), spec, caster, start.force(), context);
@@ -132,7 +128,8 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
                 mergeProperties(previous.properties(), statement.settings().properties()),
                 mergeProperties(previous.sourceProperties(), sourceChanges));
-        ValueCaster caster = EventEncoder.createMapping(spec, current.table().definition(), Instant.now())
+        ValueCaster caster = EventEncoder.createMapping(
+                        spec, current.getJob().columnNames(), current.table().definition(), Instant.now())
                 .getInputPlan()
                 .getCaster();
         OffsetRequest offsets = start.isStated() || !sourceChanges.isEmpty()
@@ -171,6 +168,18 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         return RoutineLoadListing.createResult(jobs, spec -> connect(spec, context), show.filter(), context);
     }
 
+    private static StatementResult showErrors(VisibleJob job, RowFilter filter, StatementContext context) {
+        if (!job.showsValues()) {
+            context.getAccount()
+                    .checkPrivilege(
+                            Privilege.SELECT, job.databaseName(), job.table().getName());
+        }
+        return SKIPPED_RECORDS.createResult(
+                context.callCoordinator(new ListSkippedRecords(job.getJob().getId()))
+                        .records(),
+                filter);
+    }
+
     /// Returns the newest job with a name. Only that one can be active.
     private static VisibleJob readJob(QualifiedName name, StatementContext context) {
         List<VisibleJob> jobs = readJobs(name.databaseName(), name.name(), context);
@@ -192,7 +201,15 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 .filter(status -> jobName == null || status.job().name().equalsIgnoreCase(jobName))
                 .flatMap(status -> catalog
                         .findTable(status.job().tableId())
-                        .map(table -> new VisibleJob(database.name(), table, status))
+                        .map(table -> new VisibleJob(
+                                database.name(),
+                                table,
+                                status,
+                                status.job()
+                                                .userName()
+                                                .equals(context.getAccount().name())
+                                        || context.getAccount()
+                                                .hasPrivilege(Privilege.SELECT, database.name(), table.getName())))
                         .stream())
                 .filter(job -> context.getAccount()
                         .hasPrivilege(

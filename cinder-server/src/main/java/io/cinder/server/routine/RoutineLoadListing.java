@@ -8,6 +8,7 @@ import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.RoutineLoadJob.State;
+import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.server.sql.ResultTable;
@@ -64,7 +65,11 @@ record RoutineLoadListing(
             .addText("NextOffsets", row -> JSON.valueToTree(row.getNextOffsets()))
             .addText("Lag", row -> row.lags == null ? null : JSON.valueToTree(row.lags))
             .addText("Tasks", RoutineLoadListing::formatTasks)
-            .addText("ReasonOfStateChanged", row -> row.getJob().reason())
+            .addText(
+                    "ReasonOfStateChanged",
+                    row -> row.visible.showsValues()
+                            ? row.getJob().reason()
+                            : SkippedRecord.redactPauseReason(row.getJob().reason()))
             .addText("OtherMsg", RoutineLoadListing::formatTransientErrors)
             .addText("User", row -> row.getJob().userName());
 

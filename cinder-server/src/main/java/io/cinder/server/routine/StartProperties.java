@@ -73,7 +73,15 @@ record StartProperties(@Nullable String defaultOffset, Map<Integer, String> offs
         Map<Integer, Long> explicitOffsets = new TreeMap<>(defaultReplacesStored ? defaultOffsets : Map.of());
         offsetsByPartition.forEach((partition, text) ->
                 explicitOffsets.putAll(context.await(findOffsets(log, List.of(partition), text, caster))));
-        return new OffsetRequest(topic.id(), topic.partitionCount(), defaultOffsets, explicitOffsets, force);
+        Map<Integer, Long> startOffsets = new TreeMap<>(defaultOffsets);
+        startOffsets.putAll(explicitOffsets);
+        return new OffsetRequest(
+                topic.id(),
+                topic.partitionCount(),
+                defaultOffsets,
+                explicitOffsets,
+                force,
+                context.await(log.readPrecedingRecords(startOffsets)));
     }
 
     private static CompletableFuture<Map<Integer, Long>> findOffsets(

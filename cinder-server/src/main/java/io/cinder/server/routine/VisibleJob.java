@@ -5,7 +5,9 @@ import io.cinder.protocol.routine.ListRoutineLoads;
 import io.cinder.protocol.routine.RoutineLoadJob;
 
 /// A routine load whose table the user may load.
-record VisibleJob(String databaseName, TableDescriptor table, ListRoutineLoads.JobStatus status) {
+///
+/// @param showsValues whether the user may see the contents of invalid records
+record VisibleJob(String databaseName, TableDescriptor table, ListRoutineLoads.JobStatus status, boolean showsValues) {
     RoutineLoadJob getJob() {
         return status.job();
     }

@@ -1,7 +1,5 @@
 package io.cinder.tests.fileload;
 
-import io.cinder.client.ClientConfig;
-import io.cinder.client.CinderClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RemoteFileLoad;
+import io.cinder.client.CinderClient;
+import io.cinder.client.ClientConfig;
 import io.cinder.client.ClientException;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
@@ -209,20 +209,26 @@ class FileLoadTest {
         writeFile("salaries/a.csv", "confidential,2027-01-01,\n");
         writeFile("sales/a.csv", "1,2027-01-01,\n");
         String userName = database + "_loader";
-        cluster.getClient().executeStatement(null, "CREATE USER %s IDENTIFIED BY 'loader-password'".formatted(userName));
+        cluster.getClient()
+                .executeStatement(null, "CREATE USER %s IDENTIFIED BY 'loader-password'".formatted(userName));
         cluster.getClient().executeStatement(null, "GRANT LOAD ON %s.sales TO %s".formatted(database, userName));
-        assertThat(runJob("LOAD LABEL nightly (DATA INFILE ('DIRECTORY/salaries/a.csv') INTO TABLE sales)").errorMessage())
+        assertThat(runJob("LOAD LABEL nightly (DATA INFILE ('DIRECTORY/salaries/a.csv') INTO TABLE sales)")
+                        .errorMessage())
                 .contains("confidential");
 
-        try (var client = new CinderClient(ClientConfig.of(
-                cluster.getLocalCluster().getClientConfig().nodeUrls(), userName, "loader-password"))) {
+        try (var client = new CinderClient(
+                ClientConfig.of(cluster.getLocalCluster().getClientConfig().nodeUrls(), userName, "loader-password"))) {
             var ownJob = new RemoteFileLoad(client, database, "own");
-            assertThatThrownBy(() -> ownJob.submit("sales", List.of("file://" + directory + "/salaries/a.csv"), Map.of(), Map.of()))
+            assertThatThrownBy(() -> ownJob.submit(
+                            "sales", List.of("file://" + directory + "/salaries/a.csv"), Map.of(), Map.of()))
                     .hasMessageContainingAll("Access denied", directory + "/sales");
             ownJob.submit("sales", List.of("file://" + directory + "/sales/*"), Map.of(), Map.of());
 
             assertThat(ownJob.waitUntilEnded(_ -> {}).state()).isEqualTo("FINISHED");
-            assertThat(client.executeQuery(database, "SHOW LOAD").rows()).hasSize(2).asString().doesNotContain("confidential");
+            assertThat(client.executeQuery(database, "SHOW LOAD").rows())
+                    .hasSize(2)
+                    .asString()
+                    .doesNotContain("confidential");
         }
     }
 

@@ -3,6 +3,7 @@ package io.cinder.tests.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.cinder.cli.support.Waits;
 import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.kafka.KafkaSettings;
@@ -16,7 +17,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -69,6 +75,35 @@ class KafkaEventLogTest {
     }
 
     @Test
+    void resumesWhenFetchLimitLeavesPartitionsEmpty() throws Exception {
+        int partitionCount = 8;
+        try (var topic = new TopicReader("backlog", partitionCount);
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            IntConsumer appendRecords = sizeBytes -> {
+                for (int partition = 0; partition < partitionCount; partition++) {
+                    var _ = producer.send(new ProducerRecord<>(topic.name, partition, null, "1".repeat(sizeBytes)));
+                }
+                producer.flush();
+            };
+            appendRecords.accept(1);
+            topic.readUntil(1);
+            Collections.nCopies(7, 300_000).forEach(appendRecords::accept);
+
+            // A fetch session reports an empty partition only if its end has moved.
+            try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+                var _ = executor.scheduleWithFixedDelay(() -> appendRecords.accept(1), 0, 1, TimeUnit.MILLISECONDS);
+                TopicOffsets start = topic.position;
+                for (int attempt = 0; attempt < 5; attempt++) {
+                    topic.restartReader(start);
+                    topic.readUntil(8);
+
+                    assertThat(topic.position.positions().values()).allMatch(position -> position.leaderEpoch() == 0);
+                }
+            }
+        }
+    }
+
+    @Test
     void exceedsBatchSizeByAtMostOneCompressedRecord() throws Exception {
         int recordBytes = 300_000;
         int recordCount = 50;
@@ -83,22 +118,29 @@ class KafkaEventLogTest {
         }
     }
 
-    /// A new topic of one partition, with its reader.
+    /// A new topic with its reader.
     private static final class TopicReader implements AutoCloseable {
         private final String name;
-        private final EventLog log;
+        private final RoutineLoadSpec spec;
+        private EventLog log;
         private TopicOffsets position;
 
         TopicReader(String name) throws Exception {
+            this(name, 1);
+        }
+
+        TopicReader(String name, int partitionCount) throws Exception {
             this.name = name;
             try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
-                String topicId = admin.createTopics(List.of(new NewTopic(name, 1, (short) 1)))
+                String topicId = admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
                         .topicId(name)
                         .get()
                         .toString();
-                position = new TopicOffsets(topicId, Map.of(0, TopicOffsets.Position.of(0)));
+                position = new TopicOffsets(
+                        topicId,
+                        Maps.toMap(IntStream.range(0, partitionCount).iterator(), _ -> TopicOffsets.Position.of(0)));
             }
-            var spec = new RoutineLoadSpec(
+            spec = new RoutineLoadSpec(
                     name,
                     "",
                     List.of(),
@@ -106,6 +148,12 @@ class KafkaEventLogTest {
                     new RoutineLoadSpec.ErrorTolerance(0, 0, 1),
                     Map.of(),
                     Map.of(KafkaSettings.BROKER_LIST, broker.getAddress()));
+            log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run);
+        }
+
+        void restartReader(TopicOffsets start) {
+            position = start;
+            log.close();
             log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run);
         }
 
@@ -125,7 +173,7 @@ class KafkaEventLogTest {
                 EventBatch batch = log.fetchBatch(position, MAX_BATCH_BYTES).join();
                 batchSizes.add(batch.getMemoryBytes());
                 position = batch.getEnd();
-                return position.getOffsets().get(0) >= endOffset;
+                return Collections.min(position.getOffsets().values()) >= endOffset;
             });
             return batchSizes;
         }

@@ -5,8 +5,6 @@ import static io.cinder.tests.kafka.TopicFixture.ONLY_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinder.tests.harness.SharedCluster;
-import io.cinder.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -14,31 +12,15 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Changes the log under a job, which must pause instead of skipping or repeating records.
-@ExtendWith(SharedCluster.class)
-class RoutineLoadContinuityTest {
-
-    private static TestCluster cluster;
-
-    @AutoClose
-    private static KafkaBroker broker;
-
-    @BeforeAll
-    static void startBroker(TestCluster sharedCluster) throws Exception {
-        cluster = sharedCluster;
-        broker = new KafkaBroker();
-    }
-
+/// Changes the log, the partitions or the table of a job, which must not skip, repeat or misread records.
+class RoutineLoadContinuityTest extends RoutineLoadTestBase {
     @Test
     void pausesWhenRetentionDeletedUnloadedRecords() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.sendValues(0, listIds(0, 201));
             topic.admin
                     .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(200)))
@@ -57,7 +39,7 @@ class RoutineLoadContinuityTest {
 
     @Test
     void resumesAfterRetentionDeletedOnlyLoadedRecords() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.sendValues(0, List.of(1, 2));
             topic.createJob(ONLY_ID, FROM_BEGINNING);
             assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
@@ -77,7 +59,7 @@ class RoutineLoadContinuityTest {
     @ParameterizedTest
     @ValueSource(ints = {10, 70})
     void pausesWhenTheTopicIsRecreated(int newRecordCount) throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.sendValues(0, listIds(0, 50));
             topic.createJob(ONLY_ID, FROM_BEGINNING);
             assertThat(topic.readIdsWhenCaughtUp()).hasSize(50);
@@ -99,9 +81,9 @@ class RoutineLoadContinuityTest {
 
     @Test
     void resumesAfterABrokerRestartUnlessTheLogWasTruncated() throws Exception {
-        try (var intact = TopicFixture.createWithoutExpiry(cluster, broker, 1);
-                var truncated = TopicFixture.createWithoutExpiry(cluster, broker, 1);
-                var lacksLastRecord = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var intact = createTopic(1);
+                var truncated = createTopic(1);
+                var lacksLastRecord = createTopic(1)) {
             for (TopicFixture topic : List.of(intact, truncated)) {
                 topic.sendValues(0, List.of(1, 2));
                 topic.createJob(ONLY_ID, FROM_BEGINNING);
@@ -124,9 +106,57 @@ class RoutineLoadContinuityTest {
     }
 
     @Test
+    void startsAtEndOfPartitionsThatEarlierJobOmitted() throws Exception {
+        try (var topic = createTopic(2)) {
+            topic.sendValues(1, List.of(1));
+            topic.createJob(ONLY_ID, "'kafka_partitions' = '0', " + FROM_BEGINNING);
+            topic.executeStatement("STOP ROUTINE LOAD FOR job");
+            topic.createJob(ONLY_ID, "'property.kafka_default_offsets' = 'OFFSET_END'");
+            topic.sendValues(1, List.of(2));
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(2);
+        }
+    }
+
+    @Test
+    void keepsFieldsInTheirColumnsWhenTableChanges() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.createJob("", FROM_BEGINNING);
+            topic.executeStatement("ALTER TABLE events DROP COLUMN part, DROP COLUMN sent_at, ADD COLUMN part INT");
+            topic.sendValues(0, List.of("1,2,3,\\N"));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1);
+
+            topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
+            topic.executeStatement("ALTER ROUTINE LOAD FOR job COLUMNS (id, pos, part)");
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            topic.sendValues(0, List.of("4,6,5"));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 4);
+            assertThat(topic.queryRows("SELECT id, part, pos FROM events ORDER BY id"))
+                    .containsExactly("1|2|3", "4|5|6");
+        }
+    }
+
+    @Test
+    void pausesWhenOldAndNewColumnsBothFitTheRecords() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.createJob("", FROM_BEGINNING);
+            topic.sendValues(0, List.of("1,2,3,\\N"));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1);
+            topic.executeStatement("ALTER TABLE events DROP COLUMN part, ADD COLUMN note STRING");
+            topic.sendValues(0, List.of("4,5,\\N,\\N"));
+
+            assertThat(topic.waitUntilPaused()).contains("[id, part, pos, sent_at]", "COLUMNS");
+            assertThat(topic.queryRows("SELECT id, pos FROM events")).containsExactly("1|3");
+        }
+    }
+
+    @Test
     void pausesWhenTheLogIsRewrittenWithinOneLeaderEpoch() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1);
-                var other = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1);
+                var unconsumed = createTopic(1);
+                var other = createTopic(1)) {
+            unconsumed.sendValues(0, List.of(1, 2));
+            unconsumed.createJob(ONLY_ID, "'property.kafka_default_offsets' = 'OFFSET_END'");
             topic.sendValues(0, List.of(1, 2));
             other.sendValues(0, List.of(3, 4, 5));
             topic.createJob(ONLY_ID, FROM_BEGINNING);
@@ -134,13 +164,14 @@ class RoutineLoadContinuityTest {
             topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
 
             broker.stop();
-            Files.write(
-                    broker.getFirstSegmentFile(topic.name, 0),
-                    Files.readAllBytes(broker.getFirstSegmentFile(other.name, 0)));
+            byte[] segment = Files.readAllBytes(broker.getFirstSegmentFile(other.name, 0));
+            Files.write(broker.getFirstSegmentFile(topic.name, 0), segment);
+            Files.write(broker.getFirstSegmentFile(unconsumed.name, 0), segment);
             broker.start();
             topic.executeStatement("RESUME ROUTINE LOAD FOR job");
 
             assertThat(topic.waitUntilPaused()).contains("partition 0", "offset 1 no longer has the record");
+            assertThat(unconsumed.waitUntilPaused()).contains("partition 0", "offset 1 no longer has the record");
             assertThat(topic.queryRows("SELECT COUNT(*) FROM events")).containsExactly("2");
         }
     }

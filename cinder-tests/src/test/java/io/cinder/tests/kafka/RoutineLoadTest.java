@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;
+import io.cinder.client.CinderClient;
+import io.cinder.client.ClientConfig;
 import io.cinder.tests.harness.LoopbackCertificate;
-import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,29 +25,13 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-@ExtendWith(SharedCluster.class)
-class RoutineLoadTest {
-
-    private static TestCluster cluster;
-
-    @AutoClose
-    private static KafkaBroker broker;
-
-    @BeforeAll
-    static void startBroker(TestCluster sharedCluster) throws Exception {
-        cluster = sharedCluster;
-        broker = new KafkaBroker();
-    }
-
+class RoutineLoadTest extends RoutineLoadTestBase {
     @Test
     void mapsFiltersAndStartsAtATime() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 2);
+        try (var topic = createTopic(2);
                 KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {
             for (int second = 0; second < 4; second++) {
                 long timestampMillis = Instant.parse("2020-01-08T10:00:00Z")
@@ -69,7 +54,7 @@ class RoutineLoadTest {
 
     @Test
     void continuesFromStoredOffsetsAndRefusesToSkipOrRepeat() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.sendValues(0, List.of(1, 2));
             assertThatThrownBy(() -> topic.createJob(ONLY_ID, "'kafka_partitions' = '0'"))
                     .hasMessageContaining("no stored offset");
@@ -93,8 +78,32 @@ class RoutineLoadTest {
     }
 
     @Test
+    void hidesInvalidRecordFromLogsAndFromUserWithoutSelect() throws Exception {
+        try (var topic = createTopic(1);
+                var loader = new CinderClient(ClientConfig.of(
+                        cluster.getLocalCluster().getClientConfig().nodeUrls(), topic.name, "loader-password"))) {
+            topic.executeStatement("CREATE USER %s IDENTIFIED BY 'loader-password'".formatted(topic.name));
+            topic.executeStatement("GRANT LOAD ON %s.events TO %s".formatted(topic.name, topic.name));
+            topic.sendValues(0, List.of("private-field"));
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.waitUntilPaused()).contains("private-field");
+
+            assertThat(loader.executeQuery(topic.name, "SHOW ROUTINE LOAD")
+                            .rows()
+                            .toString())
+                    .contains("offset 0 is invalid")
+                    .doesNotContain("private-field");
+            assertThatThrownBy(() -> loader.executeQuery(topic.name, "SHOW ROUTINE LOAD ERRORS FOR job"))
+                    .hasMessageContaining("SELECT");
+            assertThat(cluster.getLocalCluster().getProcesses())
+                    .allSatisfy(process ->
+                            assertThat(process.getLogFile()).content().doesNotContain("private-field"));
+        }
+    }
+
+    @Test
     void readsAddedPartitionsWholeAndReportsLagWhilePaused() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 2)) {
+        try (var topic = createTopic(2)) {
             topic.sendValues(0, List.of(1));
             topic.createJob(
                     ONLY_ID, "'property.kafka_default_offsets' = 'OFFSET_END', 'property.group.id' = 'monitors'");
@@ -133,7 +142,7 @@ class RoutineLoadTest {
 
     @Test
     void passesTransactionMarkersAndAbortedRecords() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1);
+        try (var topic = createTopic(1);
                 KafkaProducer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
             topic.createJob(ONLY_ID, FROM_BEGINNING);
             producer.initTransactions();
@@ -150,6 +159,17 @@ class RoutineLoadTest {
                     TestCluster.TIMEOUT,
                     () -> topic.showJob().get("NextOffsets").equals("{\"0\":12}"));
             assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3, 4, 7);
+
+            // Only aborted records and a marker precede this start.
+            topic.executeStatement("STOP ROUTINE LOAD FOR job");
+            sendTransaction(
+                    producer,
+                    topic.name,
+                    producer::abortTransaction,
+                    IntStream.range(10, 30).toArray());
+            sendTransaction(producer, topic.name, producer::commitTransaction, 9);
+            topic.createJob(ONLY_ID, "'kafka_partitions' = '0', 'kafka_offsets' = '33', 'force' = 'true'");
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3, 4, 7, 9);
         }
     }
 
@@ -180,7 +200,7 @@ class RoutineLoadTest {
 
     @Test
     void pausesAtAMalformedRecordUntilSkippingIsAllowed() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.sendValues(
                     0,
                     IntStream.range(0, 10)
@@ -206,7 +226,7 @@ class RoutineLoadTest {
 
     @Test
     void authenticatesWithSaslAndHidesThePassword() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.sendValues(0, List.of(1));
             String create =
                     "CREATE ROUTINE LOAD job ON events COLUMNS (id) FROM KAFKA ('kafka_broker_list' = '%s', 'kafka_topic' = '%s', %s, 'property.security.protocol' = 'SASL_PLAINTEXT', 'property.sasl.mechanism' = 'PLAIN', 'property.sasl.username' = '%s', "
@@ -267,16 +287,16 @@ class RoutineLoadTest {
 
     @Test
     void usesTheLoadMemoryBudgetOnlyWhileRunning() throws Exception {
-        try (var topic = TopicFixture.createWithoutExpiry(cluster, broker, 1)) {
+        try (var topic = createTopic(1)) {
             topic.createJob(ONLY_ID, FROM_BEGINNING);
             Waits.waitUntil("a task has reserved memory", TestCluster.TIMEOUT, () -> !isLoadMemoryFree());
 
             topic.executeStatement("PAUSE ROUTINE LOAD FOR job");
-            Waits.waitUntil("the task has released its memory", TestCluster.TIMEOUT, RoutineLoadTest::isLoadMemoryFree);
+            Waits.waitUntil("the task has released its memory", TestCluster.TIMEOUT, this::isLoadMemoryFree);
         }
     }
 
-    private static boolean isLoadMemoryFree() {
+    private boolean isLoadMemoryFree() {
         return IntStream.range(0, cluster.getNodes().size())
                 .allMatch(index -> cluster.sendRequest(index, RawRequest.ofGet("/metrics"))
                         .body()
@@ -292,7 +312,7 @@ class RoutineLoadTest {
         ending.run();
     }
 
-    private static void waitUntilCompacted(TopicPartition partition, int expectedRecordCount) {
+    private void waitUntilCompacted(TopicPartition partition, int expectedRecordCount) {
         try (var consumer = new KafkaConsumer<>(
                 Map.<String, Object>of("bootstrap.servers", broker.getAddress(), "fetch.max.wait.ms", 20),
                 new StringDeserializer(),

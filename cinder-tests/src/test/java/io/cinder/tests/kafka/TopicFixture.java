@@ -43,11 +43,6 @@ final class TopicFixture implements AutoCloseable {
                 .get();
     }
 
-    static TopicFixture createWithoutExpiry(TestCluster cluster, KafkaBroker broker, int partitionCount)
-            throws Exception {
-        return new TopicFixture(cluster, broker, partitionCount, Map.of("retention.ms", "-1"));
-    }
-
     KafkaProducer<String, String> createProducer(Map<String, Object> extraSettings) {
         return broker.createProducer(extraSettings);
     }

@@ -1,0 +1,78 @@
+package io.cinder.load.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.protocol.routine.RecordChecksum;
+import io.cinder.protocol.routine.RoutineLoadSpec;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/// Reads the records just before a job's start, with which a [ResumingConsumer] detects a truncation that happens
+/// before the job has loaded a record. It blocks.
+final class PrecedingRecords {
+    /// Passes the transaction markers, which occupy offsets without being records.
+    private static final int SEARCHED_OFFSET_COUNT = 16;
+
+    private static final int MAX_FETCH_BYTES = 1 << 20;
+
+    private PrecedingRecords() {}
+
+    /// Omits the partitions that have no such record.
+    static Map<Integer, RecordChecksum> readChecksums(RoutineLoadSpec spec, Map<Integer, Long> startOffsets) {
+        Map<TopicPartition, Long> pending = new HashMap<>();
+        startOffsets.forEach((partition, offset) -> pending.put(new TopicPartition(spec.topic(), partition), offset));
+        pending.values().removeIf(offset -> offset == 0);
+        Map<Integer, RecordChecksum> checksums = new TreeMap<>();
+        if (pending.isEmpty()) {
+            return checksums;
+        }
+        var deserializer = new LimitingDeserializer();
+        try (var consumer = new KafkaConsumer<>(
+                KafkaSettings.createConsumerSettings(spec.sourceProperties(), MAX_FETCH_BYTES),
+                deserializer,
+                deserializer)) {
+            seekBeforeStart(consumer, pending);
+            while (!pending.isEmpty()) {
+                deserializer.startPoll(MAX_FETCH_BYTES);
+                ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(KafkaSettings.REQUEST_TIMEOUT);
+                if (records.nextOffsets().isEmpty()) {
+                    throw new TimeoutException("No fetch response for partitions=" + pending.keySet());
+                }
+                records.nextOffsets().forEach((partition, next) -> {
+                    long startOffset = requireNonNull(startOffsets.get(partition.partition()));
+                    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records.records(partition)) {
+                        if (record.offset() < startOffset) {
+                            checksums.put(record.partition(), ResumingConsumer.computeChecksum(record));
+                        }
+                    }
+                    if (next.offset() >= startOffset) {
+                        pending.remove(partition);
+                        consumer.pause(List.of(partition));
+                    }
+                });
+            }
+        }
+        return checksums;
+    }
+
+    /// Removes the partitions whose log does not contain the offset before their start.
+    private static void seekBeforeStart(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> startOffsets) {
+        Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(startOffsets.keySet());
+        Map<TopicPartition, Long> endOffsets = consumer.endOffsets(startOffsets.keySet());
+        startOffsets
+                .entrySet()
+                .removeIf(start -> start.getValue() <= requireNonNull(firstOffsets.get(start.getKey()))
+                        || start.getValue() > requireNonNull(endOffsets.get(start.getKey())));
+        consumer.assign(List.copyOf(startOffsets.keySet()));
+        startOffsets.forEach((partition, offset) -> consumer.seek(
+                partition, Math.max(offset - SEARCHED_OFFSET_COUNT, requireNonNull(firstOffsets.get(partition)))));
+    }
+}
