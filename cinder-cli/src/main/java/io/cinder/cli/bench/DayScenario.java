@@ -97,7 +97,7 @@ record DayScenario(BenchContext context) {
         report.addFigure("queryP50Ms", queries.getPercentileMillis(50));
         report.addFigure("queryP99Ms", queries.getPercentileMillis(99));
         report.addCount("queryCount", queries.getCount());
-        report.addCount("slowQueryCount", queries.countSlowerThan(context.options().requestTimeout));
+        report.addExpectingZero("slowQueryCount", queries.countSlowerThan(context.options().requestTimeout));
         report.addExpectingZero("failedQueryCount", queries.getFailureCount());
         context.reportPeakMemory();
     }

@@ -24,19 +24,24 @@ public final class WithKafka {
         int exitCode;
         try (var broker = new KafkaBroker()) {
             var finished = new CountDownLatch(1);
-            CompletableFuture<Void> restarts = List.of(arguments).contains("verify")
-                    ? CompletableFuture.runAsync(() -> restartUntilFinished(broker, finished))
-                    : CompletableFuture.allOf();
+            CompletableFuture<Integer> outageCount = List.of(arguments).contains("verify")
+                    ? CompletableFuture.supplyAsync(() -> restartUntilFinished(broker, finished))
+                    : null;
             exitCode = Main.createCommandLine()
                     .execute(Stream.concat(Stream.of(arguments), Stream.of("--kafka", broker.getAddress()))
                             .toArray(String[]::new));
             finished.countDown();
-            restarts.join();
+            if (outageCount != null && outageCount.join() == 0 && exitCode == 0) {
+                System.err.println("FAILED: the run ended before a broker outage was completed; raise --duration");
+                exitCode = 1;
+            }
         }
         System.exit(exitCode);
     }
 
-    private static void restartUntilFinished(KafkaBroker broker, CountDownLatch finished) {
+    /// Returns the number of outages that ended before the command did.
+    private static int restartUntilFinished(KafkaBroker broker, CountDownLatch finished) {
+        int outageCount = 0;
         while (!Uninterruptibles.awaitUninterruptibly(finished, BROKER_UPTIME)) {
             // The first copy of offsets to a consumer group shows that the routine load has been created.
             if (!Files.exists(broker.getFirstSegmentFile("__consumer_offsets", 0))) {
@@ -47,6 +52,8 @@ public final class WithKafka {
             broker.stop();
             Waits.sleepFor(Duration.ofSeconds(outageSeconds));
             broker.start();
+            outageCount += finished.getCount() > 0 ? 1 : 0;
         }
+        return outageCount;
     }
 }
