@@ -11,8 +11,9 @@ import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.client.ClientException;
-import io.cinder.client.Push;
 import io.cinder.client.PushResult;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.load.file.FileOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,9 +45,14 @@ public final class LoadCommand extends BaseCommand {
     @Option(
             names = "--label",
             paramLabel = "LABEL",
-            description = "Label of a single file. By default, a hash of the table, the file name and the content.")
+            description = "Label of a single file, which then loads even if it repeats a loaded file.")
     @Nullable
     String label;
+
+    @Option(
+            names = "--allow-replaced-files",
+            description = "Load a file with new rows although other content was loaded from its path.")
+    boolean allowsReplacedFiles;
 
     @Option(
             names = {"-o", "--option"},
@@ -99,9 +105,9 @@ public final class LoadCommand extends BaseCommand {
         ClientConfig config = connection.createClientConfig();
         Multiset<Outcome> outcomes = EnumMultiset.create(Outcome.class);
         try (var client = new CinderClient(config.withTimeouts(config.attemptTimeout(), retryTimeout))) {
+            var pusher = new FilePusher(client, nameParts.getFirst(), nameParts.getLast(), allowsReplacedFiles);
             files.stream()
-                    .gather(Gatherers.mapConcurrent(
-                            parallelism, file -> loadFile(client, nameParts.getFirst(), nameParts.getLast(), file)))
+                    .gather(Gatherers.mapConcurrent(parallelism, file -> loadFile(pusher, file)))
                     .forEach(report -> {
                         outcomes.add(report.outcome());
                         getOutput()
@@ -132,19 +138,29 @@ public final class LoadCommand extends BaseCommand {
         }
     }
 
-    private FileReport loadFile(CinderClient client, String database, String table, Path path) {
-        var file = new LoadFile(path);
+    private FileReport loadFile(FilePusher pusher, Path path) {
         Map<String, String> fileOptions = FileOptions.inferOptions(path.toString());
         fileOptions.putAll(options);
         try {
-            Push push = Push.ofFile(database, table, label != null ? label : file.deriveLabel(table), path);
-            return describeResult(path, client.pushBatch(push.withOptions(fileOptions)));
+            return describeResult(
+                    path,
+                    label != null
+                            ? pusher.pushWithLabel(path, fileOptions, label)
+                            : pusher.pushWithDerivedLabels(path, fileOptions));
+        } catch (CinderException failure) {
+            return new FileReport(path, Outcome.FAILED, failure.getCode() + ": " + failure.getMessage());
         } catch (ClientException failure) {
-            String advice = failure.isRetryable() ? " (it is safe to run this command again)" : "";
-            return new FileReport(path, Outcome.FAILED, failure.getMessage() + advice);
+            return new FileReport(path, Outcome.FAILED, failure.getMessage() + chooseAdvice(failure));
         } catch (IOException failure) {
             return new FileReport(path, Outcome.FAILED, failure.toString());
         }
+    }
+
+    private String chooseAdvice(ClientException failure) {
+        if (label == null && failure.getCode().equals(ErrorCode.LABEL_CONFLICT.name())) {
+            return " (the file or its options changed after it was loaded; load only its new rows, or use --label to load all of them)";
+        }
+        return failure.isRetryable() ? " (it is safe to run this command again)" : "";
     }
 
     private static FileReport describeResult(Path file, PushResult result) {

@@ -2,11 +2,18 @@ package io.cinder.cli.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadFileTest {
     /// The expected hash is the start of `printf 'sales/day 1.csv/1,a\n' | sha256sum`.
@@ -14,6 +21,30 @@ class LoadFileTest {
     void labelDerivationIsStableAcrossReleases(@TempDir Path directory) throws IOException {
         var file = new LoadFile(Files.writeString(directory.resolve("day 1.csv"), "1,a\n"));
         assertThat(file.deriveLabel("sales")).isEqualTo("day_1.csv-1026ffcd177d047451bf0de34389c30789958664");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n"})
+    void appendKeepsPrefixLabelsAndHeaderHasNone(String delimiter, @TempDir Path directory) throws IOException {
+        InputOptions options = InputOptions.parse(Map.of("format", "csv_with_names"), InputDialect.NATIVE);
+        var file = new LoadFile(Files.writeString(directory.resolve("a.csv"), "id"));
+        assertThat(file.derivePrefixLabels("sales", options)).isEmpty();
+
+        String rows = (delimiter + "12345678").repeat(1 << 16);
+        Files.writeString(file.path(), rows, StandardOpenOption.APPEND);
+        List<String> labels = file.derivePrefixLabels("sales", options);
+        Files.writeString(file.path(), rows + delimiter, StandardOpenOption.APPEND);
+
+        assertThat(labels).hasSize(17).doesNotHaveDuplicates();
+        assertThat(file.derivePrefixLabels("sales", options)).hasSize(18).containsSequence(labels);
+    }
+
+    /// The expected hash is the start of the SHA-256 of `sales/H/`, where H is the output of `printf 1,a | sha256sum`.
+    @Test
+    void prefixLabelIsStableAcrossReleases(@TempDir Path directory) throws IOException {
+        var file = new LoadFile(Files.writeString(directory.resolve("a.csv"), "1,a\n"));
+        assertThat(file.derivePrefixLabels("sales", InputOptions.parse(Map.of(), InputDialect.NATIVE)))
+                .containsExactly("file:rows-6dca7a50725d8d0f8441b9b868ec4c9f43e46162");
     }
 
     @Test

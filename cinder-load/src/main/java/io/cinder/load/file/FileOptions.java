@@ -52,6 +52,11 @@ public final class FileOptions {
         return options;
     }
 
+    public static String removeCompressionExtension(String path) {
+        String extension = Files.getFileExtension(path).toLowerCase(Locale.ROOT);
+        return COMPRESSIONS_BY_EXTENSION.containsKey(extension) ? path.substring(0, path.lastIndexOf('.')) : path;
+    }
+
     static RowEncoder createEncoder(
             Map<String, String> options, TableDefinition table, String uri, Instant currentTime) {
         return new RowEncoder(

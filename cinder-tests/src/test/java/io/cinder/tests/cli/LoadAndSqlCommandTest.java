@@ -3,6 +3,7 @@ package io.cinder.tests.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
@@ -44,13 +45,53 @@ class LoadAndSqlCommandTest {
     }
 
     @Test
-    void extensionsSelectFormatAndCompression() throws IOException {
-        Path compressed = directory.resolve("items.JSON.gz");
-        try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
-            output.write("{\"id\": 1, \"name\": \"a\"}".getBytes(UTF_8));
-        }
-        assertThat(loadFiles(compressed.toString(), writeFile("items.tsv", "2\tb,c\n"))
+    void loadsNoRowAgainAfterFileIsCompressedRenamedExtendedOrEdited() throws IOException {
+        String rows = "1,a\n2,b\n";
+        loadFiles(writeFile("items.csv", rows));
+
+        assertThat(loadFiles(writeCompressedFile("items.csv.gz", rows)).text())
+                .contains("0 loaded, 1 skipped, 0 failed");
+        assertThat(loadFiles(
+                                writeFile("renamed.csv", rows),
+                                writeFile("items.csv", rows + "3,c\n"),
+                                writeCompressedFile("rotated.csv.gz", rows + "3,c\n4,d\n"),
+                                writeCompressedFile("items.csv.gz", "1,edited\n2,b\n"))
                         .text())
+                .contains("0 loaded, 0 skipped, 4 failed", "--label", "--allow-replaced-files");
+        assertThat(loadFiles("--allow-replaced-files", writeFile("items.csv", "5,e\n"))
+                        .exitCode())
+                .isZero();
+        assertThat(queryItems()).containsExactly("1|a", "2|b", "5|e");
+    }
+
+    @Test
+    void failsSecondFileWithEqualRowsButNotSecondEmptyFile() throws IOException {
+        Files.createDirectory(directory.resolve("other"));
+        CommandOutput output = loadFiles(
+                writeFile("x.csv", "1,a\n"),
+                writeFile("other/x.csv", "1,a\n"),
+                writeFile("y.csv", ""),
+                writeFile("z.csv", ""));
+
+        assertThat(output.text()).contains("3 loaded, 0 skipped, 1 failed");
+        assertThat(output.exitCode()).isOne();
+        assertThat(queryItems()).containsExactly("1|a");
+    }
+
+    @Test
+    void skipsFileThatFirstReleaseLoaded() throws IOException {
+        cluster.getClient()
+                .pushBatch(Push.ofText(database, "items", "x.csv-18410d4c2c872cfc6ce23afb314130c0dd123c0d", "1,a\n"));
+
+        assertThat(loadFiles(writeFile("x.csv", "1,a\n")).text()).contains("1 skipped");
+        assertThat(loadFiles(writeFile("x.csv", "1,a\n2,b\n")).text()).contains("1 failed");
+        assertThat(queryItems()).containsExactly("1|a");
+    }
+
+    @Test
+    void extensionsSelectFormatAndCompression() throws IOException {
+        String compressed = writeCompressedFile("items.JSON.gz", "{\"id\": 1, \"name\": \"a\"}");
+        assertThat(loadFiles(compressed, writeFile("items.tsv", "2\tb,c\n")).text())
                 .contains("2 loaded");
         assertThat(queryItems()).containsExactly("1|a", "2|b,c");
     }
@@ -88,6 +129,13 @@ class LoadAndSqlCommandTest {
 
     private String writeFile(String name, String text) throws IOException {
         return Files.writeString(directory.resolve(name), text).toString();
+    }
+
+    private String writeCompressedFile(String name, String text) throws IOException {
+        try (var output = new GZIPOutputStream(Files.newOutputStream(directory.resolve(name)))) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return directory.resolve(name).toString();
     }
 
     private List<String> queryItems() {

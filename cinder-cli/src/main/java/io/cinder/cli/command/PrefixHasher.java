@@ -1,0 +1,93 @@
+package io.cinder.cli.command;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
+import io.cinder.format.InputDecoder;
+import io.cinder.format.InputFormat;
+import io.cinder.format.InputOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Hashes a decompressed file up to the end of its data lines 1, 2, 4, 8 and so on. Appending lines only appends
+/// hashes,
+/// and the last hash covers more than half of the lines. Parquet has no lines, and gets one hash.
+final class PrefixHasher {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final boolean hasLines;
+    private final byte delimiterStart;
+    private final List<HashCode> hashes = new ArrayList<>();
+    private Hasher hasher = Hashing.sha256().newHasher();
+
+    /// Negative within the header, which unrelated files share.
+    private long dataLineCount;
+
+    private boolean inLine;
+
+    private PrefixHasher(InputOptions options) {
+        hasLines = options.format() != InputFormat.PARQUET;
+        delimiterStart = options.csvSyntax().lineDelimiter()[0];
+        dataLineCount = -((long) options.skippedLineCount() + options.headerLineCount());
+    }
+
+    static List<HashCode> hashPrefixes(Path path, InputOptions options) throws IOException {
+        var prefixes = new PrefixHasher(options);
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (InputStream file = Files.newInputStream(path);
+                var decoder = new InputDecoder(options)) {
+            int length;
+            while ((length = decoder.read(buffer, 0, buffer.length)) >= 0) {
+                if (length > 0) {
+                    prefixes.addBytes(buffer, length);
+                } else {
+                    supplyInput(file, buffer, decoder);
+                }
+            }
+        }
+        if (!prefixes.hasLines || (prefixes.inLine && prefixes.countLine())) {
+            prefixes.endPrefix();
+        }
+        return prefixes.hashes;
+    }
+
+    private static void supplyInput(InputStream file, byte[] buffer, InputDecoder decoder) throws IOException {
+        int length = file.read(buffer);
+        if (length < 0) {
+            decoder.endInput();
+        } else {
+            decoder.addInput(ByteBuffer.wrap(buffer, 0, length));
+        }
+    }
+
+    /// A prefix excludes the delimiter of its last line, which a writer may add only with the next line.
+    private void addBytes(byte[] bytes, int length) {
+        int hashedLength = 0;
+        for (int index = 0; hasLines && index < length; index++) {
+            boolean isDelimiter = bytes[index] == '\n' || bytes[index] == '\r' || bytes[index] == delimiterStart;
+            if (isDelimiter && inLine && countLine()) {
+                hasher.putBytes(bytes, hashedLength, index - hashedLength);
+                hashedLength = index;
+                endPrefix();
+            }
+            inLine = !isDelimiter;
+        }
+        hasher.putBytes(bytes, hashedLength, length - hashedLength);
+    }
+
+    /// Returns whether the line ends a prefix.
+    private boolean countLine() {
+        return LongMath.isPowerOfTwo(++dataLineCount);
+    }
+
+    private void endPrefix() {
+        hashes.add(hasher.hash());
+        hasher = Hashing.sha256().newHasher().putBytes(hashes.getLast().asBytes());
+    }
+}
