@@ -72,7 +72,7 @@ record ClusterState(
         var bindingRecords = new BindingRecords(store, handlers, tablets, versions, feed);
         var labels = new LabelTable(store, handlers, catalog);
         var transactions = new OpenTransactions(store);
-        var history = new TransactionHistory(store, handlers, transactions);
+        var history = new TransactionHistory(store, handlers, transactions, labels);
         var allocator = new PartitionAllocator(nodes, tablets, feed);
         var reaper = new TransactionReaper(nodes, transactions);
         var conflicts = new TwoPhaseConflicts(transactions, tablets);

@@ -1,5 +1,6 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
@@ -35,6 +36,14 @@ final class CoordinatorMetrics {
                 "open_transactions",
                 "Open transactions",
                 state -> state.transactions().getTransactions().size());
+        addStateGauge(
+                "oldest_prepared_begin_time_seconds",
+                "The Unix time at which the oldest prepared transaction began; 0 if none is prepared",
+                state -> state.transactions().getTransactions().stream()
+                        .filter(OpenTransaction::isPrepared)
+                        .mapToLong(transaction -> transaction.beginEpochMillis() / 1000)
+                        .findFirst()
+                        .orElse(0));
         addStateGauge(
                 "binding_records",
                 "Commits that a majority of replicas has not yet bound durably",

@@ -2,9 +2,16 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.ddl.SetTableProperties;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.AbortTransaction;
@@ -16,16 +23,23 @@ import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.FinishWrite;
+import io.cinder.protocol.twophase.GetTransactionStatus;
 import io.cinder.protocol.twophase.PrepareTransaction;
+import io.cinder.protocol.twophase.RollBackTransaction;
 import io.cinder.protocol.twophase.StartWrite;
+import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.twophase.WriterId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PreparedTransactionTest {
     private static final int PREPARED_TIMEOUT_SECONDS = 200;
@@ -102,6 +116,93 @@ class PreparedTransactionTest {
         assertThat(spareRequests.getLast().confirmations().getFirst().sourceNodeIds())
                 .contains(loader.getId());
         assertThat(loader.readAssignments().assignments()).isEmpty();
+    }
+
+    @Test
+    void delaysNoExpiryOfLaterRecordsAndExpiresAfterItsAbort() {
+        cluster.call(new PrepareTransaction(id, 1, commit.acknowledgements(), PrepareTransaction.NO_TIMEOUT));
+        TransactionId laterId = cluster.commitLoad(table, "later", 0).transactionId();
+
+        cluster.advanceSeconds(PREPARED_TIMEOUT_SECONDS);
+
+        cluster.assertRefused(createLookup(laterId), ErrorCode.TRANSACTION_NOT_FOUND);
+        assertThat(cluster.call(new GetTransactionStatus(
+                                table.databaseId(), new TransactionSelector.ByLabel(new Label("later"))))
+                        .onePhase())
+                .isTrue();
+        assertThat(cluster.call(createLookup(id)).state()).isEqualTo(LabelState.PREPARED);
+        cluster.call(new RollBackTransaction(id, "root"));
+        cluster.advanceSeconds(50);
+        assertThat(cluster.call(createLookup(id)).state()).isEqualTo(LabelState.ABORTED);
+        cluster.advanceSeconds(20);
+        assertThat(cluster.group.getLeader().countRecords(KeyValueStore.Keyspace.HISTORY))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 90", "5, 50"})
+    void isFoundByIdUntilBothItsLabelAndTheHistoryRetentionExpire(String labelSeconds, int foundAfterSeconds) {
+        cluster.call(new SetTableProperties(
+                cluster.createRequestId(), table.id(), Map.of(TableDefinition.LABEL_RETENTION_PROPERTY, labelSeconds)));
+        sendPrepare();
+        cluster.call(commit);
+
+        cluster.advanceSeconds(foundAfterSeconds);
+        cluster.group.electReloadedLeader();
+        assertThat(cluster.call(createLookup(id)).state()).isEqualTo(LabelState.VISIBLE);
+
+        cluster.advanceSeconds(30);
+        assertThat(cluster.group.getLeader().countRecords(KeyValueStore.Keyspace.HISTORY))
+                .isZero();
+    }
+
+    @Test
+    void limitsOpenTransactionsOfOneUser() {
+        List<CompletableFuture<BeginTwoPhase.Response>> begins = IntStream.range(1, 5_000)
+                .mapToObj(index ->
+                        cluster.client.call(createTwoPhaseBegin("batch-" + index, "root"), CoordinatorFixture.TIMEOUT))
+                .toList();
+        cluster.simulation.await(Futures.allOf(begins));
+        cluster.group.electReloadedLeader();
+
+        cluster.assertRefused(createTwoPhaseBegin("excess", "root"), ErrorCode.OVERLOADED);
+        assertThat(cluster.call(createTwoPhaseBegin("other", "sink")).outcome())
+                .isEqualTo(BeginTwoPhase.Outcome.OPENED);
+        cluster.call(new RollBackTransaction(id, "root"));
+        assertThat(cluster.call(createTwoPhaseBegin("excess", "root")).outcome())
+                .isEqualTo(BeginTwoPhase.Outcome.OPENED);
+    }
+
+    @Test
+    void startsIdsAtRandomBaseOnlyFromFeatureLevel2() {
+        var oldCluster = new CoordinatorFixture(3, CoordinatorFixture.CONFIG, FeatureLevel.LEVEL_1);
+
+        assertThat(oldCluster
+                        .commitLoad(oldCluster.createTable("sales", 1), "batch", 0)
+                        .transactionId()
+                        .value())
+                .isOne();
+        assertThat(id.value()).isBetween(1L << 40, 1L << 41);
+    }
+
+    private BeginTwoPhase createTwoPhaseBegin(String label, String userName) {
+        BeginTransaction begin = cluster.createBegin(table, label);
+        return new BeginTwoPhase(
+                new BeginTransaction(
+                        begin.loader(),
+                        begin.requestNumber(),
+                        table.id(),
+                        begin.label(),
+                        userName,
+                        Duration.ofHours(1),
+                        begin.source()),
+                null,
+                null,
+                null);
+    }
+
+    private GetTransactionStatus createLookup(TransactionId transactionId) {
+        return new GetTransactionStatus(table.databaseId(), new TransactionSelector.ById(transactionId));
     }
 
     private CommitTransaction writeRow() {

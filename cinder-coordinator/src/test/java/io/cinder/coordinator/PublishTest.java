@@ -90,7 +90,8 @@ class PublishTest {
         TabletId tabletId = committed.tablets().getFirst().tabletId();
         var committedPart = new PartId(committed.transactionId(), tabletId);
         var openPart = new PartId(cluster.prepareLoad(table, "open", 0).transactionId(), tabletId);
-        var unallocatedPart = new PartId(new TransactionId(99), tabletId);
+        var unallocatedPart =
+                new PartId(new TransactionId(openPart.transactionId().value() + 1), tabletId);
 
         assertThat(cluster.call(new ResolvePendingParts(List.of(committedPart, openPart, unallocatedPart)))
                         .closedParts())

@@ -12,12 +12,13 @@ import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.ddl.AlterColumns;
+import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
 import java.util.Map;
 import java.util.TreeMap;
 
-/// Applies [AlterColumns]. Only metadata changes: segments identify columns by ID, and a column that a segment lacks
+/// Applies `ALTER TABLE`. Only metadata changes: segments identify columns by ID, and a column that a segment lacks
 /// reads as its default. So rows of any earlier schema stay valid, those of running loads included.
 public final class SchemaChanges {
     private final CatalogState catalog;
@@ -32,6 +33,19 @@ public final class SchemaChanges {
 
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(AlterColumns.class, this::alterColumns);
+        handlers.addDdlCommand(SetTableProperties.class, this::setProperties);
+    }
+
+    private void setProperties(SetTableProperties command) {
+        TableState table = catalog.getTable(command.tableId());
+        TableDefinition current = table.getDescriptor().definition();
+        Map<String, String> properties = new TreeMap<>(current.properties());
+        properties.putAll(command.properties());
+        command.properties().keySet().forEach(key -> properties.remove(key, ""));
+        var changed = new TableDefinition(current.name(), current.schema(), current.replicaCount(), properties);
+        // Throws for an invalid value.
+        var _ = changed.findLabelRetention();
+        catalog.replaceDefinition(table, changed);
     }
 
     private void alterColumns(AlterColumns command) {

@@ -19,10 +19,12 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /// The committed labels, on disk only. Confined to the event loop.
 ///
@@ -48,6 +50,7 @@ public final class LabelTable {
     private final StateStore store;
     private final CatalogState catalog;
     private final StoredMap<CompactRecord> records;
+    private final List<Consumer<TransactionId>> deleteListeners = new ArrayList<>();
 
     public LabelTable(StateStore store, HandlerRegistry handlers, CatalogState catalog) {
         this.store = store;
@@ -66,6 +69,18 @@ public final class LabelTable {
                                 record.commitIndex(),
                                 record.rowCount(),
                                 table.getRemovalCount() > record.removalCount())));
+    }
+
+    /// Returns whether the record of this commit is still stored, even if it counts as absent.
+    public boolean hasRecord(DatabaseId databaseId, Label label, TransactionId transactionId) {
+        return records.findValue(computeKey(databaseId, label))
+                .filter(record -> record.transactionId().equals(transactionId))
+                .isPresent();
+    }
+
+    /// Adds a listener that runs within the command that deletes a transaction's label, and may change state.
+    public void addDeleteListener(Consumer<TransactionId> listener) {
+        deleteListeners.add(listener);
     }
 
     /// Records that `label` commits in the entry that is being applied.
@@ -101,11 +116,12 @@ public final class LabelTable {
     private void deleteLabels(DeleteLabels command) {
         for (byte[] key : command.keys()) {
             // The label of a dropped table may have committed again since the leader read it.
-            if (records.findValue(key)
+            records.findValue(key)
                     .filter(record -> isExpired(record, store.getLogTimeMillis()))
-                    .isPresent()) {
-                records.deleteValue(key);
-            }
+                    .ifPresent(record -> {
+                        records.deleteValue(key);
+                        deleteListeners.forEach(listener -> listener.accept(record.transactionId()));
+                    });
         }
     }
 

@@ -25,7 +25,7 @@ public final class StateStore {
     private static final long HEADER_KEY = 0;
 
     /// Leaves room for 200 years of 40,000 loads a second in each epoch.
-    private static final int EPOCH_ID_BITS = 48;
+    public static final int EPOCH_ID_BITS = 48;
 
     private record Header(ClusterIdentity cluster, int featureLevel, EntryStamp stamp) {}
 

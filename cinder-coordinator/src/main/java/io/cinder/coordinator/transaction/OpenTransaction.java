@@ -80,6 +80,7 @@ public record OpenTransaction(
                 request.source(),
                 request.loader().nodeId(),
                 beginEpochMillis,
-                status);
+                status,
+                twoPhase != null);
     }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
@@ -30,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,7 @@ public final class OpenTransactions {
     private final Map<RequestKey, OpenTransaction> transactionsByRequest = new HashMap<>();
     private final ListMultimap<LabelKey, OpenTransaction> transactionsByLabel = ArrayListMultimap.create();
     private final SetMultimap<TableId, TransactionId> twoPhaseIdsByTable = LinkedHashMultimap.create();
+    private final Multiset<String> twoPhaseUserNames = HashMultiset.create();
     private final List<Consumer<TransactionRecord>> closeListeners = new ArrayList<>();
 
     public OpenTransactions(StateStore store) {
@@ -97,13 +101,15 @@ public final class OpenTransactions {
                 && !ids.isReserved(transactionId);
     }
 
-    /// Returns an ID below which all are closed.
-    long getFirstUnclosedId() {
+    /// Returns an ID below which all are closed, other than those that `isExempt` accepts.
+    long getFirstUnclosedId(Predicate<TransactionRecord> isExempt) {
         return Math.min(
                 ids.getFirstAvailableId(),
-                transactions.isEmpty()
-                        ? Long.MAX_VALUE
-                        : transactions.firstKey().value());
+                transactions.values().stream()
+                        .filter(transaction -> !isExempt.test(transaction.toOpenRecord()))
+                        .mapToLong(transaction -> transaction.id().value())
+                        .findFirst()
+                        .orElse(Long.MAX_VALUE));
     }
 
     int getFeatureLevel() {
@@ -119,8 +125,7 @@ public final class OpenTransactions {
     Optional<String> findLabelReservation(DatabaseId databaseId, @Nullable Label label) {
         for (OpenTransaction attempt : copyAttempts(databaseId, label)) {
             if (attempt.twoPhase() != null) {
-                return Optional.of(
-                        "Label '%s' is reserved by the two-phase transactionId=%s".formatted(label, attempt.id()));
+                return Optional.of("Label '%s' is reserved by a two-phase transaction".formatted(label));
             }
         }
         return Optional.empty();
@@ -148,6 +153,10 @@ public final class OpenTransactions {
         return transaction;
     }
 
+    int getTwoPhaseCount(String userName) {
+        return twoPhaseUserNames.count(userName);
+    }
+
     int getTwoPhaseCount() {
         return twoPhaseIdsByTable.size();
     }
@@ -169,7 +178,9 @@ public final class OpenTransactions {
     void closeTransaction(OpenTransaction transaction, TransactionRecord.Status status) {
         checkState(transactions.remove(transaction.id()) != null, "transactionId=%s is not open", transaction.id());
         transactionsByRequest.remove(new RequestKey(transaction.request()));
-        twoPhaseIdsByTable.remove(transaction.request().tableId(), transaction.id());
+        if (twoPhaseIdsByTable.remove(transaction.request().tableId(), transaction.id())) {
+            twoPhaseUserNames.remove(transaction.request().userName());
+        }
         removeFromLabelIndex(transaction);
         storedTransactions.deleteValue(transaction.id().value());
         TransactionRecord record = transaction.toRecord(status);
@@ -184,8 +195,9 @@ public final class OpenTransactions {
     }
 
     private void indexTransaction(OpenTransaction transaction) {
-        if (transaction.twoPhase() != null) {
-            twoPhaseIdsByTable.put(transaction.request().tableId(), transaction.id());
+        if (transaction.twoPhase() != null
+                && twoPhaseIdsByTable.put(transaction.request().tableId(), transaction.id())) {
+            twoPhaseUserNames.add(transaction.request().userName());
         }
         transactions.put(transaction.id(), transaction);
         transactionsByRequest.put(new RequestKey(transaction.request()), transaction);

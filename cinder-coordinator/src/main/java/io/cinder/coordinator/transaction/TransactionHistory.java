@@ -1,9 +1,11 @@
 package io.cinder.coordinator.transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
@@ -26,6 +28,10 @@ import java.util.stream.Stream;
 ///
 /// Records are keyed by transaction ID. An index keyed by `databaseId:int64 label 0x00 transactionId:int64` finds
 /// them by label or label prefix.
+///
+/// Records expire in the order of their IDs. A two-phase transaction can stay prepared indefinitely, and must not delay
+/// that, so its record expires in the order of closing instead. If it has committed, the record then stays for as long
+/// as its label, because a client that restores an old state repeats the commit by ID.
 public final class TransactionHistory {
     /// At four passes a second, above the highest rate of loads.
     private static final int MAX_EXPIRED_PER_PASS = 2000;
@@ -38,26 +44,64 @@ public final class TransactionHistory {
     @TypeId(208)
     record ExpireHistory(long throughId) implements Command<Empty> {}
 
+    /// Ends the retention period of closed two-phase transactions.
+    @TypeId(164)
+    record ExpireTwoPhaseHistory(List<TransactionId> ids) implements Command<Empty> {}
+
+    private record Closure(long logTimeMillis, TransactionId id) {
+        Closure(ClosedTransaction closed) {
+            this(closed.closeLogTimeMillis(), closed.record().id());
+        }
+
+        byte[] toKey() {
+            return Bytes.concat(Longs.toByteArray(logTimeMillis), Longs.toByteArray(id.value()));
+        }
+    }
+
     private final StateStore store;
+    private final LabelTable labels;
+    private final StoredMap<Closure> twoPhaseClosures;
     private final OpenTransactions openTransactions;
     private final StoredMap<ClosedTransaction> records;
     private final StoredMap<TransactionId> labelIndex;
     private final StoredCounter expiredThroughId;
+    private final StoredCounter expiredCloseTime;
 
-    public TransactionHistory(StateStore store, HandlerRegistry handlers, OpenTransactions openTransactions) {
+    public TransactionHistory(
+            StateStore store, HandlerRegistry handlers, OpenTransactions openTransactions, LabelTable labels) {
+        this.labels = labels;
         this.store = store;
         this.openTransactions = openTransactions;
         records = store.openMap(RecordType.CLOSED_TRANSACTION, ClosedTransaction.class);
         labelIndex = store.openMap(RecordType.LABEL_INDEX, TransactionId.class);
+        twoPhaseClosures = store.openMap(RecordType.TWO_PHASE_EXPIRY, Closure.class);
         expiredThroughId = store.openCounter("expiredTransactionId");
+        expiredCloseTime = store.openCounter("expiredTwoPhaseCloseTime");
         openTransactions.addCloseListener(this::addRecord);
         handlers.addInternalCommand(ExpireHistory.class, this::expireRecords);
+        handlers.addInternalCommand(
+                ExpireTwoPhaseHistory.class, command -> command.ids().forEach(this::expireTwoPhaseRecord));
+        labels.addDeleteListener(id -> records.findValue(id.value()).ifPresent(this::deleteIfUnreferenced));
     }
 
     /// Returns a command that deletes some of the oldest records, if they closed by `maxCloseLogTimeMillis`.
     public List<Command<?>> planExpiry(long maxCloseLogTimeMillis) {
+        var twoPhaseIds = new ArrayList<TransactionId>();
+        twoPhaseClosures.scanValues(
+                expiredCloseTime.getValue(),
+                maxCloseLogTimeMillis + 1,
+                closure -> twoPhaseIds.add(closure.id()) && twoPhaseIds.size() < MAX_EXPIRED_PER_PASS);
+        var commands = new ArrayList<>(planExpiryById(maxCloseLogTimeMillis));
+        if (!twoPhaseIds.isEmpty()) {
+            commands.add(new ExpireTwoPhaseHistory(twoPhaseIds));
+        }
+        return commands;
+    }
+
+    private List<Command<?>> planExpiryById(long maxCloseLogTimeMillis) {
+        long endId = openTransactions.getFirstUnclosedId(TransactionHistory::expiresByCloseTime);
         var expiredIds = new ArrayList<TransactionId>();
-        records.scanValues(expiredThroughId.getValue() + 1, openTransactions.getFirstUnclosedId(), closed -> {
+        records.scanValues(expiredThroughId.getValue() + 1, endId, closed -> {
             if (closed.closeLogTimeMillis() > maxCloseLogTimeMillis) {
                 return false;
             }
@@ -134,17 +178,49 @@ public final class TransactionHistory {
     }
 
     private void addRecord(TransactionRecord record) {
-        records.putValue(record.id().value(), new ClosedTransaction(record, store.getLogTimeMillis()));
+        var closed = new ClosedTransaction(record, store.getLogTimeMillis());
+        records.putValue(record.id().value(), closed);
+        if (expiresByCloseTime(record)) {
+            var closure = new Closure(closed);
+            twoPhaseClosures.putValue(closure.toKey(), closure);
+        }
         findIndexKey(record).ifPresent(key -> labelIndex.putValue(key, record.id()));
     }
 
     private void expireRecords(ExpireHistory command) {
         records.scanValues(expiredThroughId.getValue() + 1, command.throughId() + 1, closed -> {
-            records.deleteValue(closed.record().id().value());
-            findIndexKey(closed.record()).ifPresent(labelIndex::deleteValue);
+            if (!expiresByCloseTime(closed.record())) {
+                deleteRecord(closed.record());
+            }
             return true;
         });
         expiredThroughId.advanceTo(command.throughId());
+    }
+
+    private void expireTwoPhaseRecord(TransactionId id) {
+        records.findValue(id.value()).ifPresent(closed -> {
+            twoPhaseClosures.deleteValue(new Closure(closed).toKey());
+            expiredCloseTime.advanceTo(closed.closeLogTimeMillis());
+            deleteIfUnreferenced(closed);
+        });
+    }
+
+    private void deleteIfUnreferenced(ClosedTransaction closed) {
+        TransactionRecord record = closed.record();
+        if (expiresByCloseTime(record)
+                && twoPhaseClosures.findValue(new Closure(closed).toKey()).isEmpty()
+                && !labels.hasRecord(record.databaseId(), requireNonNull(record.label()), record.id())) {
+            deleteRecord(record);
+        }
+    }
+
+    private void deleteRecord(TransactionRecord record) {
+        records.deleteValue(record.id().value());
+        findIndexKey(record).ifPresent(labelIndex::deleteValue);
+    }
+
+    private static boolean expiresByCloseTime(TransactionRecord record) {
+        return record.twoPhase() && TransactionIds.isAboveRandomBase(record.id());
     }
 
     private static Optional<byte[]> findIndexKey(TransactionRecord record) {

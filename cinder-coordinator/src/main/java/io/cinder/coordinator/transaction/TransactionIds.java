@@ -8,6 +8,7 @@ import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +19,9 @@ import java.util.TreeMap;
 final class TransactionIds {
     /// A leader hands out the IDs for 2 s, and a loader that is silent for 10 s loses its open transactions too.
     private static final long RESERVATION_LIFETIME_MILLIS = 12_000;
+
+    /// Far above the IDs that Doris, StarRocks or feature level 1 reach by counting from 1.
+    private static final long MIN_RANDOM_BASE = 1L << 40;
 
     /// @param unusedOffsets the IDs, relative to `firstId`, under which no transaction has been opened
     private record Reservation(long firstId, BitSet unusedOffsets, long logIndex, long deadlineLogTimeMillis) {}
@@ -38,12 +42,20 @@ final class TransactionIds {
         return counter.getLastId();
     }
 
+    /// Returns whether `id` was allocated at feature level 2 or later, so that every coordinator has recorded whether
+    /// its transaction is a two-phase one.
+    static boolean isAboveRandomBase(TransactionId id) {
+        return id.value() % (1L << StateStore.EPOCH_ID_BITS) > MIN_RANDOM_BASE;
+    }
+
     TransactionId allocateId() {
+        advanceToRandomBase();
         return new TransactionId(counter.allocateId());
     }
 
     /// Reserves `count` consecutive IDs, and returns the first.
     long reserveIds(int count) {
+        advanceToRandomBase();
         long firstAvailableId = getFirstAvailableId();
         Set<Long> expiredKeys = reservationsByFirstId.headMap(firstAvailableId).keySet();
         expiredKeys.forEach(storedReservations::deleteValue);
@@ -83,6 +95,15 @@ final class TransactionIds {
                 .mapToLong(Reservation::firstId)
                 .findFirst()
                 .orElse(getLastId() + 1);
+    }
+
+    /// The state of a migrated client holds IDs of its earlier cluster, which must not name transactions of this one.
+    private void advanceToRandomBase() {
+        if (store.getFeatureLevel() >= FeatureLevel.LEVEL_2) {
+            long randomBits =
+                    store.findClusterIdentity().orElseThrow().clusterId().getLeastSignificantBits();
+            counter.advanceTo(store.getEpochBaseId() + MIN_RANDOM_BASE + Math.floorMod(randomBits, MIN_RANDOM_BASE));
+        }
     }
 
     private boolean isCurrent(Reservation reservation) {

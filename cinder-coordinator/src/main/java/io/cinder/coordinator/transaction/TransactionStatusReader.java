@@ -11,6 +11,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.TransactionRecord;
@@ -51,8 +52,7 @@ public record TransactionStatusReader(
     /// Returns the transaction that committed `label`, or else the oldest open one with it.
     Optional<TransactionStatus> findLabelHolder(DatabaseId databaseId, Label label) {
         return labels.findLoad(databaseId, label)
-                .map(load -> new TransactionStatus(
-                        load.transactionId(), databaseId, load.tableId(), LabelState.VISIBLE, null, null))
+                .map(load -> describeLoad(databaseId, label, load))
                 .or(() -> transactions.copyAttempts(databaseId, label).stream()
                         .findFirst()
                         .map(this::describeOpen));
@@ -67,6 +67,22 @@ public record TransactionStatusReader(
                 .findTransaction(id)
                 .map(this::describeOpen)
                 .or(() -> history.findRecord(id).map(record -> describeRecord(record, null)));
+    }
+
+    /// The history keeps a two-phase commit for as long as its label, so a load without a record had one phase.
+    private TransactionStatus describeLoad(DatabaseId databaseId, Label label, CommittedLoad load) {
+        TransactionId id = load.transactionId();
+        return history.findRecord(id)
+                .map(record -> describeRecord(record, null))
+                .orElseGet(() -> new TransactionStatus(
+                        id,
+                        databaseId,
+                        load.tableId(),
+                        LabelState.VISIBLE,
+                        null,
+                        null,
+                        label,
+                        TransactionIds.isAboveRandomBase(id)));
     }
 
     private TransactionStatus describeOpen(OpenTransaction transaction) {
@@ -95,8 +111,16 @@ public record TransactionStatusReader(
     private static TransactionStatus describeRecord(
             TransactionRecord record, TransactionStatus.@Nullable Progress progress) {
         String abortReason = record.status() instanceof TransactionRecord.Aborted aborted ? aborted.reason() : null;
+        boolean isKindKnown = record.getState() == LabelState.PREPARE || TransactionIds.isAboveRandomBase(record.id());
         return new TransactionStatus(
-                record.id(), record.databaseId(), record.tableId(), record.getState(), abortReason, progress);
+                record.id(),
+                record.databaseId(),
+                record.tableId(),
+                record.getState(),
+                abortReason,
+                progress,
+                record.label(),
+                isKindKnown && !record.twoPhase());
     }
 
     /// The Doris connectors parse this message.

@@ -36,6 +36,9 @@ public final class TwoPhaseCommands {
     /// Two checkpoints of each of 10,000 sink tasks. Their manifests take about 40 MB of heap at 32 tablets each.
     private static final int MAX_TRANSACTION_COUNT = 20_000;
 
+    /// Prepared transactions need not expire, so a client that abandons them must not use up the cluster's limit.
+    private static final int MAX_TRANSACTION_COUNT_PER_USER = 5_000;
+
     /// Each write adds a segment per tablet, and they all reach compaction at once. The largest push adds more.
     private static final int MAX_WRITE_COUNT = 1000;
 
@@ -86,6 +89,13 @@ public final class TwoPhaseCommands {
                     ErrorCode.OVERLOADED,
                     "The cluster already has the maximum of %d open two-phase transactions"
                             .formatted(MAX_TRANSACTION_COUNT));
+        }
+        if (transactions.getFeatureLevel() >= FeatureLevel.LEVEL_2
+                && transactions.getTwoPhaseCount(begin.userName()) >= MAX_TRANSACTION_COUNT_PER_USER) {
+            throw new CinderException(
+                    ErrorCode.OVERLOADED,
+                    "User '%s' already has the maximum of %d open two-phase transactions; commit or abort those that information_schema.loads lists as PREPARED"
+                            .formatted(begin.userName(), MAX_TRANSACTION_COUNT_PER_USER));
         }
         OpenTransaction transaction = commands.openTransaction(table.databaseId(), begin);
         var emptyCommit = new CommitTransaction(

@@ -130,13 +130,7 @@ public final class TwoPhaseTransactions {
                 collectAcknowledgements(status)
                         .thenCompose(transaction -> transaction.commit(commit.fingerprint(), commit.counters()))
                         .thenCompose(outcome -> outcome instanceof CommitOutcome.Committed
-                                ? CompletableFuture.completedFuture(new TransactionStatus(
-                                        status.id(),
-                                        status.databaseId(),
-                                        status.tableId(),
-                                        LabelState.VISIBLE,
-                                        null,
-                                        null))
+                                ? CompletableFuture.completedFuture(status.toVisible())
                                 : refreshStatus(status)));
     }
 
@@ -151,7 +145,18 @@ public final class TwoPhaseTransactions {
             TransactionRequest request, Function<BeginTransaction, BeginTwoPhase> commandFactory) {
         return factory.callWithTable(
                 request,
-                table -> context.callCoordinator(commandFactory.apply(factory.createBegin(request, table.id()))));
+                table -> context.callCoordinator(commandFactory.apply(factory.createBegin(request, table.id())))
+                        .thenApply(response -> {
+                            TransactionStatus holder = response.status();
+                            // The user may have no privilege on another table, so its transaction is not described.
+                            if (response.outcome() == BeginTwoPhase.Outcome.LABEL_HELD
+                                    && !holder.tableId().equals(table.id())) {
+                                throw new CinderException(
+                                        holder.isClosed() ? ErrorCode.LABEL_CONFLICT : ErrorCode.LABEL_IN_USE,
+                                        "Label '%s' belongs to a load into another table".formatted(request.label()));
+                            }
+                            return response;
+                        }));
     }
 
     private CompletableFuture<TransactionStatus> attemptPrepare(

@@ -18,7 +18,8 @@ public record TransactionRecord(
         LoadSource source,
         NodeId loaderNodeId,
         long beginEpochMillis,
-        Status status) {
+        Status status,
+        boolean twoPhase) {
     public LabelState getState() {
         return switch (status) {
             case Running _ -> LabelState.PREPARE;

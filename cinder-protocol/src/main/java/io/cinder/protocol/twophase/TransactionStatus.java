@@ -3,6 +3,7 @@ package io.cinder.protocol.twophase;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
@@ -16,13 +17,17 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param abortReason not null if `state` is `ABORTED`
 /// @param progress not null if this is an open two-phase transaction
+/// @param label null if the transaction has none, or if the leader supports only feature level 1
+/// @param onePhase whether the transaction is known not to be a two-phase one
 public record TransactionStatus(
         TransactionId id,
         DatabaseId databaseId,
         TableId tableId,
         LabelState state,
         @Nullable String abortReason,
-        @Nullable Progress progress) {
+        @Nullable Progress progress,
+        @Nullable Label label,
+        boolean onePhase) {
     /// @param layoutVersion the node refreshes its cached table if that is older
     /// @param labelReused whether the history has an earlier transaction with the same label
     public record Progress(TwoPhaseState state, long layoutVersion, List<Part> parts, boolean labelReused) {}
@@ -32,6 +37,10 @@ public record TransactionStatus(
 
     public boolean isClosed() {
         return state == LabelState.VISIBLE || state == LabelState.ABORTED;
+    }
+
+    public TransactionStatus toVisible() {
+        return new TransactionStatus(id, databaseId, tableId, LabelState.VISIBLE, null, null, label, onePhase);
     }
 
     public boolean holdsReusedLabel() {

@@ -68,7 +68,7 @@ public record UserAccount(String name, String passwordHash, List<Grant> grants) 
     }
 
     /// StarRocks connectors stop retrying when a message contains "Access denied".
-    private CinderException createDenial(String requirement) {
+    public CinderException createDenial(String requirement) {
         return new CinderException(
                 ErrorCode.ACCESS_DENIED, "Access denied: user '%s' needs %s".formatted(name, requirement));
     }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -86,6 +87,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        handleInputEnd();
+    }
+
+    /// A client that has closed only its output looks like one that has gone, but still gets the current response.
+    private void handleInputEnd() {
         disconnected = true;
         keepAlive = false;
         HttpExchange exchange = current;
@@ -101,6 +107,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            handleInputEnd();
+            if (current == null) {
+                channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            }
+        }
         boolean waitsForClient = current == null || (bodyListener instanceof BodyCollector && !bodyEnded);
         if (event instanceof IdleStateEvent && waitsForClient) {
             closeChannel();
@@ -203,7 +215,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } finally {
             delivering = false;
         }
-        channel.config().setAutoRead(inbound.isEmpty());
+        // A read after the end of the input fails, and closes the channel before the response.
+        if (!disconnected) {
+            channel.config().setAutoRead(inbound.isEmpty());
+        }
     }
 
     /// Takes one step, and returns false if none is possible.

@@ -71,6 +71,10 @@ public final class HttpExchange {
         return requireNonNull(pathParameters.get(name), name);
     }
 
+    public Optional<String> findPathParameter(String name) {
+        return Optional.ofNullable(pathParameters.get(name));
+    }
+
     public Optional<String> findQueryParameter(String name) {
         return Optional.ofNullable(target.parameters().get(name)).map(List::getLast);
     }

@@ -51,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
                 .group(ioThreads)
                 .channel(Sockets.getServerChannelClass())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, HttpLimits.MAX_READ_BYTES))

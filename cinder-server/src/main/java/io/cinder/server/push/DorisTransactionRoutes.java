@@ -65,7 +65,7 @@ public final class DorisTransactionRoutes {
 
     /// Refuses a reused label instead of redirecting, because every client of this interface can send the ID.
     private TransactionStatus authorizeTransaction(HttpExchange exchange) {
-        TransactionStatus status = gateway.authorizeTransaction(exchange, exchange.getPathParameter("database"));
+        TransactionStatus status = gateway.authorizeTwoPhase(exchange, exchange.getPathParameter("database"));
         if (TransactionAddressing.isAmbiguous(exchange, status)) {
             throw new CinderException(
                     ErrorCode.INVALID_TRANSACTION_STATE,

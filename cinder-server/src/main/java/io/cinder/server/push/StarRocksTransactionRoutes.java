@@ -53,6 +53,7 @@ public final class StarRocksTransactionRoutes {
     }
 
     private void beginTransaction(HttpExchange exchange) {
+        RequestChecks.checkQueryParameters(exchange, TransactionAddressing.PREVIOUS_ID_PARAMETER);
         PushOptions.checkSupported(exchange.getHeaders());
         var headers = new OptionReader(exchange.getHeaders());
         Label label = getLabel(exchange);
@@ -91,7 +92,8 @@ public final class StarRocksTransactionRoutes {
                 getHeader(exchange, "table"),
                 getHeader(exchange, "label"),
                 InputDialect.STREAM_LOAD);
-        var _ = gateway.resolveTransaction(exchange, request.databaseName())
+        RequestChecks.checkBodyFraming(exchange);
+        var _ = gateway.resolveLoadTarget(exchange, request)
                 .thenAccept(status -> appendRows(exchange, request, status))
                 .exceptionally(failure -> {
                     sendError(exchange, CinderException.from(failure));
@@ -163,7 +165,7 @@ public final class StarRocksTransactionRoutes {
     private TransactionStatus authorizeTransaction(HttpExchange exchange) {
         // The response repeats the label, so a request without one must fail before it has an effect.
         getLabel(exchange);
-        return gateway.authorizeTransaction(exchange, getHeader(exchange, "db"));
+        return gateway.authorizeTwoPhase(exchange, getHeader(exchange, "db"));
     }
 
     private static Map<String, Object> formatSuccess(Label label, TransactionStatus status) {

@@ -25,11 +25,22 @@ final class TransactionAddressing {
     private TransactionAddressing() {}
 
     static TransactionSelector readSelector(HttpExchange exchange) {
+        RequestChecks.checkQueryParameters(exchange, ID_PARAMETER, "label");
         return findId(exchange, ID_PARAMETER)
                 .<TransactionSelector>map(TransactionSelector.ById::new)
-                .or(() -> findParameter(exchange, "label").map(Label::parse).map(TransactionSelector.ByLabel::new))
+                .or(() -> findLabel(exchange).map(TransactionSelector.ByLabel::new))
                 .orElseThrow(() ->
                         new CinderException(ErrorCode.INVALID_OPTION, "The header 'txn_id' or 'label' is required"));
+    }
+
+    static Optional<Label> findLabel(HttpExchange exchange) {
+        return findParameter(exchange, "label").map(Label::parse);
+    }
+
+    static Optional<String> findTableName(HttpExchange exchange) {
+        return exchange.findPathParameter("table")
+                .or(() -> exchange.findHeader("table"))
+                .filter(name -> !name.isEmpty());
     }
 
     static boolean namesOnlyLabel(HttpExchange exchange) {
@@ -64,6 +75,12 @@ final class TransactionAddressing {
     }
 
     private static Optional<String> findParameter(HttpExchange exchange, String name) {
-        return exchange.findQueryParameter(name).or(() -> exchange.findHeader(name));
+        Optional<String> inQuery = exchange.findQueryParameter(name);
+        Optional<String> inHeader = exchange.findHeader(name);
+        if (inQuery.isPresent() && inHeader.isPresent() && !inQuery.equals(inHeader)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION, "The query parameter and the header '%s' differ".formatted(name));
+        }
+        return inQuery.or(() -> inHeader);
     }
 }

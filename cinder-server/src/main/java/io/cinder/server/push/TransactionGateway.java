@@ -1,9 +1,13 @@
 package io.cinder.server.push;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
+import io.cinder.load.push.PushRequest;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.load.transaction.TwoPhaseTransactions;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -44,23 +48,52 @@ public final class TransactionGateway {
         return awaitStep(() -> transactions.beginTransaction(request, idleTimeout, previousId));
     }
 
-    /// Finds the transaction that a request names. The caller checks privileges.
-    CompletableFuture<TransactionStatus> resolveTransaction(HttpExchange exchange, String databaseName) {
-        TransactionSelector selector = TransactionAddressing.readSelector(exchange);
-        return Futures.callOnEventLoop(scheduler, () -> transactions.readStatus(databaseName, selector));
+    /// Finds the transaction that a load names. The caller has checked the privilege on the table of `request`.
+    CompletableFuture<TransactionStatus> resolveLoadTarget(HttpExchange exchange, PushRequest request) {
+        return readStatus(request.databaseName(), TransactionAddressing.readSelector(exchange))
+                .thenApply(status -> {
+                    checkNames(exchange, request.databaseName(), status);
+                    return status;
+                });
     }
 
-    /// Returns the status that the other methods take, if the user may load into the transaction's table.
+    /// Like [#authorizeTransaction], and refuses a load that commits by itself. It may have taken the label of the
+    /// client's aborted transaction, whose rows it does not hold.
+    TransactionStatus authorizeTwoPhase(HttpExchange exchange, String databaseName) {
+        TransactionStatus status = authorizeTransaction(exchange, databaseName);
+        if (status.onePhase()) {
+            throw createMismatch("is not a two-phase transaction");
+        }
+        return status;
+    }
+
+    /// Returns the status that the other methods take, if the user may load into the transaction's table, and if the
+    /// request names no other table or label.
     TransactionStatus authorizeTransaction(HttpExchange exchange, String databaseName) {
         UserAccount account = exchange.getAccount();
         account.checkAnyPrivilege(databaseName);
-        TransactionStatus status = Futures.awaitResult(resolveTransaction(exchange, databaseName));
-        String tableName = metadata.getCachedCatalog()
-                .findTable(status.tableId())
-                .map(TableDescriptor::getName)
-                .orElse(Grant.ALL);
-        account.checkPrivilege(Privilege.LOAD, databaseName, tableName);
+        TransactionStatus status =
+                Futures.awaitResult(readStatus(databaseName, TransactionAddressing.readSelector(exchange)));
+        if (!account.hasPrivilege(Privilege.LOAD, databaseName, getTableName(status))) {
+            throw account.createDenial("the LOAD privilege on the table of the transaction");
+        }
+        checkNames(exchange, databaseName, status);
         return status;
+    }
+
+    /// A label is `UNKNOWN` to a user who has no privilege on its table.
+    LabelState readLabelState(UserAccount account, String databaseName, Label label) {
+        account.checkAnyPrivilege(databaseName);
+        try {
+            TransactionStatus status =
+                    Futures.awaitResult(readStatus(databaseName, new TransactionSelector.ByLabel(label)));
+            return account.hasAnyPrivilege(databaseName, getTableName(status)) ? status.state() : LabelState.UNKNOWN;
+        } catch (CinderException failure) {
+            if (failure.getCode() != ErrorCode.TRANSACTION_NOT_FOUND) {
+                throw failure;
+            }
+            return LabelState.UNKNOWN;
+        }
     }
 
     TransactionStatus prepareTransaction(TransactionStatus status, Duration timeout) {
@@ -86,6 +119,40 @@ public final class TransactionGateway {
             throw closed.createRefusal("abort");
         }
         exchange.sendJson(200, successBody);
+    }
+
+    private CompletableFuture<TransactionStatus> readStatus(String databaseName, TransactionSelector selector) {
+        return Futures.callOnEventLoop(scheduler, () -> transactions.readStatus(databaseName, selector));
+    }
+
+    private void checkNames(HttpExchange exchange, String databaseName, TransactionStatus status) {
+        TransactionAddressing.findTableName(exchange).ifPresent(name -> {
+            if (metadata.getCachedCatalog()
+                    .findTable(databaseName, name)
+                    .filter(table -> table.id().equals(status.tableId()))
+                    .isEmpty()) {
+                throw createMismatch("did not begin on table '%s'".formatted(name));
+            }
+        });
+        TransactionAddressing.findLabel(exchange).ifPresent(label -> {
+            if (status.label() != null ? !label.equals(status.label()) : status.onePhase()) {
+                throw createMismatch("does not have label '%s'".formatted(label));
+            }
+        });
+    }
+
+    /// The transactions of a dropped table need a grant on the whole database.
+    private String getTableName(TransactionStatus status) {
+        return metadata.getCachedCatalog()
+                .findTable(status.tableId())
+                .map(TableDescriptor::getName)
+                .orElse(Grant.ALL);
+    }
+
+    private static CinderException createMismatch(String difference) {
+        return new CinderException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The request had no effect, because the transaction that it names " + difference);
     }
 
     private <T> T awaitStep(Supplier<CompletableFuture<T>> step) {

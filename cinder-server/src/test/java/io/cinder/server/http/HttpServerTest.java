@@ -204,6 +204,26 @@ class HttpServerTest {
     }
 
     @Test
+    void answersAndClosesAfterClientClosesItsOutput() throws Exception {
+        try (Socket socket = startUpload("Content-Length: 2\r\n\r\nxy");
+                Socket idleSocket = sendText("")) {
+            socket.shutdownOutput();
+            idleSocket.shutdownOutput();
+            Upload upload = uploads.take();
+            var inputEnded = new CountDownLatch(1);
+            upload.exchange.addDisconnectListener(inputEnded::countDown);
+            String outcome = upload.readToEnd();
+            inputEnded.await();
+
+            upload.exchange.sendJson(200, outcome);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("complete 2");
+            assertThat(idleSocket.getInputStream().readAllBytes()).isEmpty();
+        }
+    }
+
+    @Test
     void finishesRunningRequestWhileDraining() throws Exception {
         try (Socket socket = startUpload("Content-Length: 2\r\n\r\nxy")) {
             Upload upload = uploads.take();
