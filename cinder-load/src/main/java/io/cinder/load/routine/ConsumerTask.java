@@ -230,7 +230,7 @@ final class ConsumerTask {
                     "Restarting the task of routineLoad={} partitions={}: {}",
                     job.name(),
                     partitions,
-                    failure.getMessage());
+                    failure.getLogMessage());
             lastError = failure.getMessage();
         }
     }
