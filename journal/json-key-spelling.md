@@ -21,3 +21,12 @@ The check skips the connectors' delete flags, because Debezium's `op` would matc
 
 The comparison runs only when a key misses the scanner's cache. A similar key is never made the prediction for the next
 object, so the loop over predicted keys is unchanged, and only rows that have such a key take the slower path.
+
+## Synonyms
+
+Keeping sparse objects with extra keys by default was the wrong choice: `qty` for `quantity` still loaded as NULL. The
+rule for CSV headers now applies to each object, and `skip_unknown_keys` restores the rule above. It does not apply with
+`jsonpaths`, whose purpose is to select a few of many keys.
+
+The loop over predicted keys stores the offset of a member that it skips. Only a row with such a member compares its
+number of fields with the number of columns.

@@ -5,7 +5,9 @@ import io.cinder.format.convert.BatchBuilder;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Workspace;
+import io.cinder.format.scan.ByteOrderMarks;
 import io.cinder.format.value.Excerpts;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
@@ -59,7 +61,8 @@ public final class ChunkParser {
             int start = offsets[index];
             int end = offsets[index + 1];
             try {
-                builder.addRecords(start, end);
+                checkMessageEncoding(plan.getOptions(), buffer, start, end);
+                builder.addRecords(ByteOrderMarks.skipMarks(buffer, start, end), end);
             } catch (MalformedRecordException exception) {
                 builder.discardRowsFrom(start);
                 builder.getRejections()
@@ -82,6 +85,20 @@ public final class ChunkParser {
         BatchBuilder.Source source =
                 new BatchBuilder.Source(buffer, records.end() - records.start(), records.tokenizerFactory());
         return new BatchBuilder(source, plan.getColumns(), plan.getCaster(), batch, workspace);
+    }
+
+    /// JSON needs no check, because its grammar has no NUL bytes.
+    private static void checkMessageEncoding(InputOptions options, byte[] buffer, int start, int end)
+            throws MalformedRecordException {
+        Charset encoding = options.format() == InputFormat.CSV
+                ? WideText.findUndeclaredEncoding(buffer, start, end, options)
+                : null;
+        if (encoding != null) {
+            throw new MalformedRecordException(
+                    start,
+                    "the message is probably %s; send UTF-8, or set encoding to UTF-8 if its NUL bytes are data"
+                            .formatted(encoding));
+        }
     }
 
     /// Counts the messages that start at or before `offset`. Empty messages share their start with the next one.

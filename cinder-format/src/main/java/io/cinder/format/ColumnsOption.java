@@ -2,11 +2,17 @@ package io.cinder.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.format.convert.FieldMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /// The items of the `columns` option.
 ///
@@ -16,6 +22,8 @@ record ColumnsOption(List<String> fieldNames, List<String> assignments) {
     static final ColumnsOption EMPTY = new ColumnsOption(List.of(), List.of());
 
     private static final Pattern NAME = Pattern.compile("`([^`]+)`|([^`='\"()]+)");
+    private static final Pattern PLACEHOLDER =
+            Pattern.compile("_+\\d*|@.*|_*(?:skip|skipped|ignored?|unused|dummy|tmp)(?:_.*|\\d*)");
 
     static ColumnsOption parse(String text) {
         if (text.isBlank()) {
@@ -33,6 +41,26 @@ record ColumnsOption(List<String> fieldNames, List<String> assignments) {
             }
         }
         return new ColumnsOption(List.copyOf(fieldNames), List.copyOf(assignments));
+    }
+
+    /// Applies the rule of [FieldMapping#checkSpelling], except to fields that are evidently skipped on purpose.
+    ///
+    /// @param columns those without an assignment, and the fields that expressions read
+    void checkSpelling(List<Column> columns) {
+        Set<String> assignedNames = assignments.stream()
+                .map(item -> FieldMapping.normalizeName(
+                        item.substring(0, item.indexOf('=')).replace("`", "")))
+                .collect(Collectors.toSet());
+        String mismatch = FieldMapping.matchNames(fieldNames, columns).describeMismatch(fieldNames, columns, name -> {
+            String normalized = FieldMapping.normalizeName(name);
+            return assignedNames.contains(normalized)
+                    || PLACEHOLDER.matcher(normalized).matches();
+        });
+        if (mismatch != null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Option columns " + mismatch + "; correct the names, or write _ for each field to skip");
+        }
     }
 
     /// Splits at the commas outside parentheses and quotes.

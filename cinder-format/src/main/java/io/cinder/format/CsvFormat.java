@@ -96,7 +96,14 @@ final class CsvFormat implements TextFormat {
             int recordEnd = last ? end : CsvBoundaries.findLastBoundary(options.csvSyntax(), buffer, recordStart, end);
             if (needsSpacingCheck && recordEnd > recordStart) {
                 needsSpacingCheck = false;
-                layout.checkSpacing(columns, buffer, recordStart, recordEnd, last);
+                CsvHeader header = preamble.getHeader();
+                layout.checkSpacing(
+                        columns,
+                        buffer,
+                        recordStart,
+                        recordEnd,
+                        last,
+                        header != null && header.hasSpaceAfterEachSeparator());
             }
             return new Records(recordStart, recordEnd, layout);
         }

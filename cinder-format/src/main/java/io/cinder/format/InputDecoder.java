@@ -6,14 +6,11 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.util.Locale;
 import java.util.Objects;
-import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
 
 /// Decompresses input and converts it to UTF-8 as it arrives, without blocking. One thread at a time may use it.
@@ -25,13 +22,13 @@ public final class InputDecoder implements AutoCloseable {
     private static final int READ_AHEAD_BYTES = 256 << 10;
 
     private final Compression compression;
-    private final Charset encoding;
+    private final InputOptions options;
     private final ByteQueue queue = new ByteQueue();
     private @Nullable InputStream decoded;
 
     public InputDecoder(InputOptions options) {
         compression = options.compression();
-        encoding = options.encoding();
+        this.options = options;
     }
 
     /// Copies and consumes the remaining bytes of `input`.
@@ -66,9 +63,11 @@ public final class InputDecoder implements AutoCloseable {
                 totalCount += count;
             }
             return totalCount;
+        } catch (CinderException exception) {
+            throw exception;
         } catch (CharacterCodingException exception) {
             throw new CinderException(
-                    ErrorCode.MALFORMED_INPUT, "The input is not valid in encoding=" + encoding, exception);
+                    ErrorCode.MALFORMED_INPUT, "The input is not valid in encoding=" + options.encoding(), exception);
         } catch (IOException | RuntimeException exception) {
             // lz4-java reports unsupported frame flags with a plain RuntimeException.
             throw new CinderException(
@@ -97,11 +96,8 @@ public final class InputDecoder implements AutoCloseable {
     private InputStream getDecodedStream() throws IOException {
         if (decoded == null) {
             decoded = compression.openStream(queue);
-            if (!encoding.equals(UTF_8)) {
-                decoded = ReaderInputStream.builder()
-                        .setReader(new InputStreamReader(decoded, encoding.newDecoder()))
-                        .setCharsetEncoder(UTF_8.newEncoder())
-                        .get();
+            if (!options.encoding().equals(UTF_8)) {
+                decoded = Transcoder.openStream(decoded, options);
             }
         }
         return decoded;

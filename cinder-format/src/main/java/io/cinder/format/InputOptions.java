@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The options that say how to read a load's input, with all defaults applied. `docs/input-formats.md` lists them.
 ///
+/// @param encodingDeclared whether the request sets `encoding`
 /// @param trimSpaceDeclared whether the request sets `trim_space`, to either value
 /// @param skipEmptyRows null if the request does not set `skip_empty_rows`
 /// @param skippedLineCount the CSV lines to skip, before the header if there is one
@@ -27,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 /// @param where a condition on the rows after the assignments, which the caller evaluates
 /// @param partitionNames the only partitions that the caller accepts rows for; empty for all
 /// @param skipSimilarKeys whether a JSON key that resembles a missing one is skipped like any other unknown key
+/// @param skipUnknownKeys whether a JSON object may both have an unknown key and lack a column
 /// @param timeZone replaces the table's time zone for this load
 public record InputOptions(
         InputFormat format,
         Compression compression,
         Charset encoding,
+        boolean encodingDeclared,
         CsvSyntax csvSyntax,
         boolean trimSpaceDeclared,
         @Nullable Boolean skipEmptyRows,
@@ -46,6 +49,7 @@ public record InputOptions(
         List<JsonPath> jsonPaths,
         JsonPath jsonRoot,
         boolean skipSimilarKeys,
+        boolean skipUnknownKeys,
         ValueSyntax valueSyntax,
         @Nullable ZoneId timeZone) {
 
@@ -92,6 +96,7 @@ public record InputOptions(
         partitionNames.forEach(name -> appendOption(form, "partition", name, null));
         jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
         appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");
+        // skip_unknown_keys is absent, so that a retry which adds it matches a commit of release 0.1.0.
         appendOption(form, "skip_similar_keys", skipSimilarKeys, false);
         appendOption(form, "decimal_separator", valueSyntax.decimalSeparator(), '.');
         appendOption(form, "thousands_separator", valueSyntax.thousandsSeparator(), null);

@@ -15,11 +15,13 @@ import io.cinder.format.csv.CsvSyntax;
 import io.cinder.format.json.JsonPath;
 import io.cinder.format.value.DateOrder;
 import io.cinder.format.value.Excerpts;
+import io.cinder.format.value.GroupingCheck;
 import io.cinder.format.value.ValueSyntax;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -57,6 +59,7 @@ final class InputOptionsParser {
     }
 
     private InputOptions parseOptions(InputFormat format, int headerLineCount, ColumnsOption columns) {
+        CsvSyntax csvSyntax = parseCsvSyntax();
         InputOptions options = new InputOptions(
                 format,
                 reader.parseOption(
@@ -68,7 +71,8 @@ final class InputOptionsParser {
                         .orElse(Compression.NONE),
                 reader.parseOption(Charset::forName, "a character set such as UTF-16 or windows-1252", "encoding")
                         .orElse(UTF_8),
-                parseCsvSyntax(),
+                reader.findText("encoding").isPresent(),
+                csvSyntax,
                 reader.findFlag("trim_space").isPresent(),
                 reader.findFlag("skip_empty_rows").orElse(null),
                 reader.findInteger(0, Integer.MAX_VALUE, "skip_lines", "skip_header")
@@ -91,7 +95,8 @@ final class InputOptionsParser {
                         .orElse(List.of()),
                 JsonPath.parse("json_root", reader.findText("json_root").orElse("$")),
                 reader.findFlag("skip_similar_keys").orElse(false),
-                parseValueSyntax(),
+                reader.findFlag("skip_unknown_keys").orElse(false),
+                parseValueSyntax(chooseGroupingCheck(format, csvSyntax)),
                 reader.parseOption(ZoneId::of, "a time zone such as Asia/Shanghai or +08:00", "timezone", "time_zone")
                         .orElse(null));
         checkFormatSupport(options);
@@ -176,7 +181,20 @@ final class InputOptionsParser {
         return isText ? CsvSyntax.Quoting.NONE : CsvSyntax.Quoting.UNDECLARED;
     }
 
-    private ValueSyntax parseValueSyntax() {
+    private GroupingCheck chooseGroupingCheck(InputFormat format, CsvSyntax csvSyntax) {
+        if (format == InputFormat.BATCHES
+                || format == InputFormat.JSON
+                || reader.findCharacter("decimal_separator").isPresent()
+                || reader.findCharacter("thousands_separator").isPresent()) {
+            return GroupingCheck.NONE;
+        }
+        // Spreadsheets separate fields with semicolons in the locales that have a decimal comma.
+        return format == InputFormat.CSV && Arrays.equals(csvSyntax.separator(), new byte[] {';'})
+                ? GroupingCheck.ALL_NUMBERS
+                : GroupingCheck.SMALL_SCALES;
+    }
+
+    private ValueSyntax parseValueSyntax(GroupingCheck groupingCheck) {
         char decimalSeparator = reader.findCharacter("decimal_separator").orElse('.');
         checkOption(
                 decimalSeparator == '.' || decimalSeparator == ',',
@@ -190,7 +208,7 @@ final class InputOptionsParser {
         DateOrder dateOrder = reader.parseOption(
                         text -> DateOrder.valueOf(text.toUpperCase(Locale.ROOT)), "ymd, dmy or mdy", "date_order")
                 .orElse(DateOrder.YMD);
-        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder);
+        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder, groupingCheck);
     }
 
     private static InputFormat parseFormat(String name) {

@@ -28,6 +28,7 @@ public final class InputPlan {
             case JSON -> new JsonFormat(options, columns, fieldNames);
             case PARQUET, BATCHES -> null;
         };
+        new ColumnsOption(options.fieldNames(), options.assignments()).checkSpelling(columns);
     }
 
     /// Binds `options` to the columns of the batches. Input fields match `outputColumns` by name; other fields are

@@ -10,6 +10,7 @@ import io.cinder.format.json.JsonLayout;
 import io.cinder.format.json.JsonPath;
 import io.cinder.format.json.JsonTokenizer;
 import io.cinder.format.json.PathTree;
+import io.cinder.format.json.UnknownKeyCheck;
 import io.cinder.format.scan.BoundaryScanner;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,10 +45,13 @@ final class JsonFormat implements TextFormat {
                             : paths.lastIndexOf(paths.get(fields[index])));
         }
         Map<Integer, String> checkedFields = options.skipSimilarKeys() ? Map.of() : indexColumnNames(mapping, columns);
+        // Paths exist to select some of the keys, so other keys are no sign of a wrong name.
+        boolean checksUnknownKeys = paths.isEmpty() && !options.skipUnknownKeys() && !options.skipSimilarKeys();
         layout = new JsonLayout(
                 paths.isEmpty() ? PathTree.ofNames(names, checkedFields) : PathTree.ofPaths(paths, checkedFields),
                 mapping,
                 options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot()), Map.of()),
+                checksUnknownKeys ? new UnknownKeyCheck(mapping.fieldCount(), checkedFields) : null,
                 options.csvSyntax().lineDelimiter());
     }
 

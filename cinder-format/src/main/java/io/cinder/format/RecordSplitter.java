@@ -2,17 +2,14 @@ package io.cinder.format;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.format.scan.ByteSearch;
+import io.cinder.format.scan.ByteOrderMarks;
 import io.cinder.format.value.Excerpts;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /// Cuts one CSV or JSON input into chunks of whole records as it arrives. One thread at a time may use it.
 public final class RecordSplitter {
     /// Holds several strings of the maximum size, and bounds the memory that a missing closing quote can take.
     public static final int MAX_RECORD_BYTES = 16 << 20;
-
-    private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
 
     private final InputPlan plan;
     private final TextFormat.BoundaryFinder finder;
@@ -32,18 +29,16 @@ public final class RecordSplitter {
     /// @return null if the range holds no whole record yet
     public @Nullable InputChunk cutChunk(byte[] buffer, int start, int end, boolean last) {
         InputChunk.checkPadding(buffer, start, end);
-        int textStart = start;
-        if (atInputStart) {
-            if (!last && end - start < InputSignature.MAX_PREFIX_BYTES) {
-                return null;
+        int textStart = atInputStart ? ByteOrderMarks.skipMarks(buffer, start, end) : start;
+        if (!atInputStart || last || end - textStart >= WideText.SAMPLE_BYTES) {
+            if (atInputStart) {
+                InputSignature.checkText(buffer, textStart, end, plan.getOptions());
             }
-            InputSignature.checkText(buffer, start, end);
-            textStart += ByteSearch.startsWith(buffer, start, end, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
-        }
-        TextFormat.Records records = finder.findRecords(buffer, textStart, end, last);
-        if (last || records.end() > textStart) {
-            atInputStart = false;
-            return new InputChunk(plan, buffer, start, records);
+            TextFormat.Records records = finder.findRecords(buffer, textStart, end, last);
+            if (last || records.end() > textStart) {
+                atInputStart = false;
+                return new InputChunk(plan, buffer, start, records);
+            }
         }
         if (end - start >= MAX_RECORD_BYTES) {
             throw new CinderException(

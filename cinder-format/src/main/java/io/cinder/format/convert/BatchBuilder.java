@@ -9,6 +9,7 @@ import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
 import io.cinder.format.value.Excerpts;
+import io.cinder.format.value.GroupingCheck;
 import io.cinder.format.value.ValueCaster;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -174,7 +175,13 @@ public final class BatchBuilder {
                     "Vector of type=%s for column=%s",
                     vector.getType(),
                     column);
-            writers.add(new ColumnWriter(column, vector, createConverter(vector, expectedRowCount), caster, tokenizer));
+            FastConverter converter = createConverter(vector, expectedRowCount);
+            // A converter defers fractions beyond its scale by itself.
+            if (caster.syntax().groupingCheck().appliesTo(column.type())
+                    && !GroupingCheck.SMALL_SCALES.appliesTo(column.type())) {
+                converter = new GroupingFilter(converter);
+            }
+            writers.add(new ColumnWriter(column, vector, converter, caster, tokenizer));
         }
     }
 

@@ -24,6 +24,7 @@ final class ColumnWriter {
     private final ColumnVector vector;
     private final FastConverter converter;
     private final ValueCaster caster;
+    private final ValueCaster literalCaster;
     private final Tokenizer tokenizer;
     private final DefaultWriter defaultWriter;
     private byte[] unescapedBytes = new byte[0];
@@ -33,6 +34,7 @@ final class ColumnWriter {
         this.vector = vector;
         this.converter = converter;
         this.caster = caster;
+        this.literalCaster = new ValueCaster(caster.syntax().withoutGroupingCheck(), caster.timeZone());
         this.tokenizer = tokenizer;
         this.defaultWriter = new DefaultWriter(column, vector);
     }
@@ -92,20 +94,21 @@ final class ColumnWriter {
             if (unescapedBytes.length < capacityBytes) {
                 unescapedBytes = new byte[Math.max(capacityBytes, 2 * unescapedBytes.length)];
             }
-            writeText(vectorRow, unescapedBytes, 0, tokenizer.unescapeField(start, -end, unescapedBytes));
+            writeText(vectorRow, unescapedBytes, 0, tokenizer.unescapeField(start, -end, unescapedBytes), caster);
         } else {
-            writeText(vectorRow, buffer, start, end);
+            writeText(vectorRow, buffer, start, end, tokenizer.isLiteral(start) ? literalCaster : caster);
         }
     }
 
-    private void writeText(int vectorRow, byte[] buffer, int start, int end) throws InvalidValueException {
+    private void writeText(int vectorRow, byte[] buffer, int start, int end, ValueCaster textCaster)
+            throws InvalidValueException {
         if (converter instanceof StringConverter strings) {
             strings.setValue(vectorRow, buffer, start, end);
             return;
         }
         String text = new String(buffer, start, end - start, UTF_8).strip();
         if (!tokenizer.isBlankNull() || !(text.isEmpty() || text.equals("\\N"))) {
-            vector.setObject(vectorRow, castText(text));
+            vector.setObject(vectorRow, castText(text, textCaster));
         } else if (column.nullable()) {
             vector.setNull(vectorRow);
         } else {
@@ -113,9 +116,9 @@ final class ColumnWriter {
         }
     }
 
-    private Object castText(String text) throws InvalidValueException {
+    private Object castText(String text, ValueCaster textCaster) throws InvalidValueException {
         try {
-            return caster.castValue(column.type(), text);
+            return textCaster.castValue(column.type(), text);
         } catch (InvalidValueException exception) {
             throw new InvalidValueException(exception.getMessage() + suggestFix(text));
         }

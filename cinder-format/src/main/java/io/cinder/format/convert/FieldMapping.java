@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Says which field of a record supplies each output column.
 ///
@@ -62,23 +64,31 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<Integer> de
     /// Checks names that the input itself declares. An unknown field alone is surplus, and an absent column alone
     /// takes its default. Together they suggest a misspelled name, whose values would become NULL.
     public void checkSpelling(List<String> fieldNames, List<Column> columns, String source) {
+        String mismatch = describeMismatch(fieldNames, columns, _ -> false);
+        if (mismatch != null) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "%s %s; rename them, or set the columns option".formatted(source, mismatch));
+        }
+    }
+
+    /// Returns null unless a column is absent and a field is unknown, other than those that `isSkipped` accepts.
+    public @Nullable String describeMismatch(
+            List<String> fieldNames, List<Column> columns, Predicate<String> isSkipped) {
         Set<Integer> knownFields = new HashSet<>(deleteFlagFields);
         Arrays.stream(fieldByColumn).forEach(knownFields::add);
         List<String> unknownNames = IntStream.range(0, fieldCount)
-                .filter(field -> !knownFields.contains(field))
+                .filter(field -> !knownFields.contains(field) && !isSkipped.test(fieldNames.get(field)))
                 .mapToObj(field -> "'" + fieldNames.get(field) + "'")
                 .toList();
         List<String> absentNames =
                 findAbsentColumns(columns).stream().map(Column::name).toList();
-        if (!absentNames.isEmpty() && !unknownNames.isEmpty()) {
-            throw new CinderException(
-                    ErrorCode.MALFORMED_INPUT,
-                    "%s has the unknown fields %s and lacks the columns %s; rename them, or set the columns option"
-                            .formatted(
-                                    source,
-                                    Excerpts.formatText(unknownNames.toString()),
-                                    Excerpts.formatText(absentNames.toString())));
-        }
+        return absentNames.isEmpty() || unknownNames.isEmpty()
+                ? null
+                : "has the unknown fields %s and lacks the columns %s"
+                        .formatted(
+                                Excerpts.formatText(unknownNames.toString()),
+                                Excerpts.formatText(absentNames.toString()));
     }
 
     /// Fails if a column that needs a value has no field. `source` names the origin of the field names.

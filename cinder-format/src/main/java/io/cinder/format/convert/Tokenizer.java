@@ -27,4 +27,7 @@ public interface Tokenizer {
 
     /// Returns whether a blank field means NULL in a column that is not a string.
     boolean isBlankNull();
+
+    /// Returns whether the format defines the syntax of the field at `start`, as JSON does for a number.
+    boolean isLiteral(int start);
 }

@@ -7,6 +7,7 @@ import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /// Reads delimited text field by field, under any syntax. It defines the grammar; the mask-based scanners are faster
@@ -19,10 +20,12 @@ final class CsvCursor {
         END_OF_INPUT
     }
 
+    private static final byte[] CRLF = {'\r', '\n'};
+
     private final CsvSyntax syntax;
     private final byte[] separator;
     private final byte[] lineDelimiter;
-    private final boolean acceptsCrlf;
+    private final boolean trimsCarriageReturns;
     private final long separatorPattern;
     private final long lineDelimiterPattern;
     private final long quotePattern;
@@ -40,7 +43,7 @@ final class CsvCursor {
         this.syntax = syntax;
         separator = syntax.separator();
         lineDelimiter = syntax.lineDelimiter();
-        acceptsCrlf = syntax.hasDefaultLineDelimiter();
+        trimsCarriageReturns = syntax.hasDefaultLineDelimiter() || Arrays.equals(lineDelimiter, CRLF);
         separatorPattern = Words.broadcastByte(separator[0]);
         lineDelimiterPattern = Words.broadcastByte(lineDelimiter[0]);
         quotePattern = Words.broadcastByte(syntax.quote());
@@ -219,8 +222,12 @@ final class CsvCursor {
         return Terminator.END_OF_INPUT;
     }
 
+    /// CRLF that is written in text mode on Windows becomes CR CR LF.
     private void endLine(int lineEnd, int nextLineStart) {
-        fieldEnd = acceptsCrlf && lineEnd > position && buffer[lineEnd - 1] == '\r' ? lineEnd - 1 : lineEnd;
+        fieldEnd = lineEnd;
+        while (trimsCarriageReturns && fieldEnd > position && buffer[fieldEnd - 1] == '\r') {
+            fieldEnd--;
+        }
         position = nextLineStart;
     }
 

@@ -24,7 +24,7 @@ final class CsvDiagnosis {
         String advice = suggestSyntax(syntax, line, expectedCount, actualCount)
                 .orElse(
                         actualCount > expectedCount
-                                ? "quote values that contain the separator, or list every field in columns, with a placeholder name for each one to skip"
+                                ? "quote values that contain the separator, or list every field in columns, with _ for each one to skip"
                                 : "set columns if the input has only some columns, or skip_lines if this line is a title");
         return "expected %d columns but found %d with column_separator '%s'; %s"
                 .formatted(

@@ -47,6 +47,10 @@ public record CsvHeader(String line, List<String> names) {
         }
     }
 
+    public boolean hasSpaceAfterEachSeparator() {
+        return names.stream().skip(1).allMatch(name -> name.startsWith(" "));
+    }
+
     private CinderException createError(String reason) {
         return new CinderException(
                 ErrorCode.MALFORMED_INPUT, "The header line '%s' %s".formatted(Excerpts.formatText(line), reason));

@@ -33,7 +33,10 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
     }
 
     /// Fails if the first records have a space after each of several separators, and a string would keep one.
-    public void checkSpacing(List<Column> columns, byte[] buffer, int start, int end, boolean last) {
+    ///
+    /// @param hasSpacedHeader without this evidence, the spaces before a single column may belong to its values
+    public void checkSpacing(
+            List<Column> columns, byte[] buffer, int start, int end, boolean last, boolean hasSpacedHeader) {
         CsvCursor cursor = new CsvCursor(syntax);
         cursor.setInput(buffer, start, end);
         int spaceCount = 0;
@@ -50,7 +53,10 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
         boolean affectsString = IntStream.range(0, columns.size())
                 .anyMatch(index -> mapping.fieldByColumn()[index] > 0
                         && columns.get(index).type().getPhysicalType() == PhysicalType.STRING);
-        if (affectsString && spaceCount >= (last ? 2 : SPACING_SAMPLE_COUNT) && getRequiredFieldCount() > 2) {
+        boolean isSpaced = hasSpacedHeader
+                ? spaceCount > 0
+                : spaceCount >= (last ? 2 : SPACING_SAMPLE_COUNT) && getRequiredFieldCount() > 2;
+        if (affectsString && isSpaced) {
             throw new CinderException(
                     ErrorCode.MALFORMED_INPUT,
                     "The rows '%s' have a space after every separator; set trim_space to true to remove the spaces, or to false to store them"

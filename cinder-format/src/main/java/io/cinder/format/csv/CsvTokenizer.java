@@ -7,6 +7,7 @@ import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.scan.ByteOrderMarks;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 
@@ -86,8 +87,32 @@ final class CsvTokenizer implements Tokenizer {
         return true;
     }
 
+    @Override
+    public boolean isLiteral(int start) {
+        return false;
+    }
+
+    /// Concatenated files have a byte order mark before the first line of each.
+    private void skipByteOrderMarks(int start, int textStart) throws MalformedRecordException {
+        // The boundary scanners take this quote for text, so they may have cut the input inside its field.
+        int fieldStart = syntax.trimSpace() ? ByteSearch.skipWhitespace(buffer, textStart, limit) : textStart;
+        if (syntax.quoting() == CsvSyntax.Quoting.ENCLOSED
+                && fieldStart < limit
+                && buffer[fieldStart] == syntax.quote()) {
+            throw new MalformedRecordException(
+                    start,
+                    "a byte order mark precedes a quoted field; remove it, or load concatenated files separately");
+        }
+        cursor.setInput(buffer, textStart, limit);
+    }
+
     private void readRecord() throws MalformedRecordException {
         int start = cursor.getPosition();
+        int textStart = ByteOrderMarks.skipMarks(buffer, start, limit);
+        if (textStart > start) {
+            skipByteOrderMarks(start, textStart);
+            return;
+        }
         int maxFieldCount = layout.mapping().fieldCount();
         int fieldCount = 0;
         CsvCursor.Terminator terminator;

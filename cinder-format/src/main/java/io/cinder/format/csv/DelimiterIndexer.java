@@ -2,9 +2,11 @@ package io.cinder.format.csv;
 
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.scan.ByteMasks;
+import io.cinder.format.scan.ByteOrderMarks;
 
 /// Indexes the delimiters of a regular block: one whose lines all have the expected field count and the same line
-/// ending, without escapes or empty rows, and with quotes only around whole fields. Not thread-safe.
+/// ending, without escapes, empty rows or byte order marks, and with quotes only around whole fields.
+/// Not thread-safe.
 final class DelimiterIndexer {
     private final CsvSyntax syntax;
     private final byte separator;
@@ -45,8 +47,10 @@ final class DelimiterIndexer {
         }
         for (int index = rowStride; index <= delimiterCount; index += rowStride) {
             int lineEnd = bounds[index];
-            boolean hasOnlyDelimiters = lineEnd - bounds[index - rowStride] == rowStride;
+            int previousLineEnd = bounds[index - rowStride];
+            boolean hasOnlyDelimiters = lineEnd - previousLineEnd == rowStride;
             if ((hasOnlyDelimiters && fieldCount > 1)
+                    || ByteOrderMarks.isMarkAt(buffer, previousLineEnd + 1)
                     || buffer[lineEnd] != lineDelimiter
                     || (crlf && buffer[lineEnd - 1] != '\r')) {
                 return false;

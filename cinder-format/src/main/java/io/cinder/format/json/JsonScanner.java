@@ -6,7 +6,9 @@ import io.cinder.core.batch.Words;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
+import io.cinder.format.scan.ByteOrderMarks;
 import io.cinder.format.scan.ByteSearch;
+import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +41,7 @@ final class JsonScanner {
     private MemberPrefix lastPredicted;
     private int matchCount;
     private int duplicateOffset;
+    private int unknownMemberOffset;
 
     JsonScanner(PathTree tree, FieldTable table) {
         this.root = MemberPrefix.createRoot(tree);
@@ -57,6 +60,7 @@ final class JsonScanner {
         matchCount = 0;
         similarKeys.clear();
         duplicateOffset = ByteSearch.NOT_FOUND;
+        unknownMemberOffset = ByteSearch.NOT_FOUND;
         return scanValue(start, root.child, root, 0);
     }
 
@@ -68,6 +72,16 @@ final class JsonScanner {
     /// Returns the offset of a member in the last record that set a field again, or [ByteSearch#NOT_FOUND].
     int getDuplicateOffset() {
         return duplicateOffset;
+    }
+
+    /// Returns whether a top-level member of the last record sets no field.
+    boolean hasUnknownKey() {
+        return unknownMemberOffset != ByteSearch.NOT_FOUND;
+    }
+
+    String formatUnknownKey() {
+        int keyStart = ByteSearch.findFirst(buffer, unknownMemberOffset, limit, (byte) '"') + 1;
+        return Excerpts.formatBytes(buffer, keyStart, ByteSearch.findFirst(buffer, keyStart, limit, (byte) '"'));
     }
 
     /// Returns a key of the last record that resembles one that the record lacks.
@@ -147,7 +161,10 @@ final class JsonScanner {
                 similarKeys.addAll(prefix.child.getSimilarKeys());
             }
             previous = prefix;
+            // Nested members overwrite the offset, but are no keys of the record.
+            int outerUnknownOffset = prefix.field == FieldMapping.ABSENT ? position : unknownMemberOffset;
             position = scanValue(position + prefix.length, prefix.child, prefix, depth);
+            unknownMemberOffset = outerUnknownOffset;
         }
     }
 
@@ -197,6 +214,8 @@ final class JsonScanner {
                 bounds[index] = valueStart - 1;
                 bounds[index + 1] = valueEnd;
                 fieldCount++;
+            } else {
+                unknownMemberOffset = position;
             }
             position = memberEnd;
             previous = prefix;
@@ -276,6 +295,9 @@ final class JsonScanner {
     }
 
     private MalformedRecordException createError(int position, String expected) {
+        if (ByteOrderMarks.skipMarks(buffer, position, limit) > position) {
+            return new MalformedRecordException(position, "malformed JSON: unexpected byte order mark");
+        }
         return new MalformedRecordException(
                 position, "malformed JSON: expected " + expected + (position < limit ? "" : ", but the input ends"));
     }

@@ -19,6 +19,7 @@ public final class JsonTokenizer implements Tokenizer {
     private final boolean endsInArray;
     private final RecordSequence records;
     private final JsonScanner rowScanner;
+    private final @Nullable UnknownKeyCheck unknownKeyCheck;
     private final @Nullable RootSelector rootSelector;
     /// The rows under the `json_root` of the current record.
     private final RecordSequence rootRows;
@@ -34,6 +35,7 @@ public final class JsonTokenizer implements Tokenizer {
     public JsonTokenizer(
             JsonLayout layout, boolean startsInArray, boolean endsInArray, FieldTable table, RejectionLog rejections) {
         this.mapping = layout.mapping();
+        this.unknownKeyCheck = layout.unknownKeyCheck();
         this.table = table;
         this.rejections = rejections;
         this.startsInArray = startsInArray;
@@ -91,6 +93,11 @@ public final class JsonTokenizer implements Tokenizer {
     @Override
     public boolean isBlankNull() {
         return false;
+    }
+
+    @Override
+    public boolean isLiteral(int start) {
+        return buffer[start - 1] != '"';
     }
 
     private void readRecord() throws MalformedRecordException {
@@ -151,9 +158,21 @@ public final class JsonTokenizer implements Tokenizer {
         } else if (misspelledKey != null) {
             rejections.addRow(start, misspelledKey::describeRejection);
         } else {
-            table.addRow(start);
+            addRowUnlessMisnamed(start);
         }
         return end;
+    }
+
+    private void addRowUnlessMisnamed(int start) {
+        UnknownKeyCheck check = unknownKeyCheck;
+        if (check != null && rowScanner.hasUnknownKey()) {
+            int missingField = check.findMissingField(table, rowScanner.getMatchCount());
+            if (missingField != FieldMapping.ABSENT) {
+                rejections.addRow(start, () -> check.describeRejection(missingField, rowScanner.formatUnknownKey()));
+                return;
+            }
+        }
+        table.addRow(start);
     }
 
     private void rejectRecord(int start, int end, String cause) {

@@ -49,6 +49,9 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
 
     /// Converts `value`, an `Instant` or any of the objects that [Values] lists, to the object for `type`.
     public Object castValue(DataType type, Object value) throws InvalidValueException {
+        if (value instanceof String text) {
+            syntax.groupingCheck().checkText(type, text);
+        }
         Object local = value instanceof Instant instant ? LocalDateTime.ofInstant(instant, timeZone) : value;
         return switch (type.kind()) {
             case BOOLEAN -> castToBoolean(local);

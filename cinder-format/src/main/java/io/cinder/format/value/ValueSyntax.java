@@ -5,6 +5,14 @@ import org.jspecify.annotations.Nullable;
 /// How the input spells numbers and dates.
 ///
 /// @param thousandsSeparator null if digits are not grouped
-public record ValueSyntax(char decimalSeparator, @Nullable Character thousandsSeparator, DateOrder dateOrder) {
-    public static final ValueSyntax DEFAULT = new ValueSyntax('.', null, DateOrder.YMD);
+public record ValueSyntax(
+        char decimalSeparator,
+        @Nullable Character thousandsSeparator,
+        DateOrder dateOrder,
+        GroupingCheck groupingCheck) {
+    public static final ValueSyntax DEFAULT = new ValueSyntax('.', null, DateOrder.YMD, GroupingCheck.NONE);
+
+    public ValueSyntax withoutGroupingCheck() {
+        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder, GroupingCheck.NONE);
+    }
 }

@@ -113,12 +113,30 @@ class PushEndpointTest {
     @CsvSource(delimiter = '|', textBlock = """
             csv  | 1,7315.20,,                     | 7315.20
             json | {"id":1,"price":7315.20}        | 7315.20
+            csv  | 1.000,,,                        | decimal_separator
+            json | {"id":1,"cost":2}               | skip_unknown_keys
             csv  | 1,,STORE-00417,                 | STORE-00417
             json | {"id":1,"store":"STORE-00417"}  | STORE-00417
             """)
     void rejectsValueThatDoesNotFit(String format, String body, String value) {
         assertThat(sendFailingPush(createPush(body).withHeader("format", format), 400, "INVALID_ROW"))
                 .contains("line 1", value);
+    }
+
+    @Test
+    void refusesMisspelledColumnAndContradictedEncoding() {
+        assertThat(sendFailingPush(createPush("1,2\n").withHeader("columns", "id,pirce"), 400, "INVALID_OPTION"))
+                .contains("pirce");
+        assertThat(sendFailingPush(
+                        createPush("\uFEFF1,,,\n").withHeader("encoding", "windows-1252"), 400, "MALFORMED_INPUT"))
+                .contains("byte order mark");
+    }
+
+    /// `INSERT` pushes its values as JSON strings.
+    @Test
+    void takesNoSqlLiteralForDigitGrouping() {
+        cluster.queryRows(database, "INSERT INTO prices (id, price) VALUES (1.000, 2.500)");
+        assertThat(cluster.queryRows(database, "SELECT id + price FROM prices")).containsExactly("3.50");
     }
 
     @Test

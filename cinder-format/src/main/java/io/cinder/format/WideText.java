@@ -1,0 +1,60 @@
+package io.cinder.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_32BE;
+import static java.nio.charset.StandardCharsets.UTF_32LE;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Bytes;
+import io.cinder.format.csv.CsvSyntax;
+import io.cinder.format.scan.ByteSearch;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Recognizes UTF-16 and UTF-32 without a byte order mark, to refuse them. Their NUL bytes are valid UTF-8, so
+/// validation alone would store them.
+final class WideText {
+    /// Holds the first delimiters of text that starts with other characters than ASCII.
+    static final int SAMPLE_BYTES = 256;
+
+    /// UTF-32 comes first, because its characters start or end like those of UTF-16.
+    static final List<Charset> ENCODINGS = List.of(UTF_32LE, UTF_32BE, UTF_16LE, UTF_16BE);
+
+    private static final int PREFIX_LENGTH = 4;
+    private static final CharMatcher PRINTABLE = CharMatcher.inRange(' ', '~');
+
+    private WideText() {}
+
+    /// Returns the encoding of the start of a padded range, or null if it is not wide or `options` declare one.
+    static @Nullable Charset findUndeclaredEncoding(byte[] buffer, int start, int end, InputOptions options) {
+        int sampleEnd = Math.min(end, start + SAMPLE_BYTES);
+        return options.encodingDeclared()
+                        || ByteSearch.findFirst(buffer, start, sampleEnd, (byte) 0) == ByteSearch.NOT_FOUND
+                ? null
+                : findEncoding(Arrays.copyOfRange(buffer, start, sampleEnd), options.csvSyntax());
+    }
+
+    /// Returns the encoding in which `sample` starts with ASCII, or in which most of its delimiter bytes are
+    /// delimiters.
+    static @Nullable Charset findEncoding(byte[] sample, CsvSyntax syntax) {
+        byte[] delimiterBytes = Bytes.concat(syntax.separator(), syntax.lineDelimiter());
+        if (Bytes.contains(delimiterBytes, (byte) 0)) {
+            return null;
+        }
+        CharMatcher delimiters = CharMatcher.anyOf(new String(delimiterBytes, ISO_8859_1));
+        int delimiterByteCount = delimiters.countIn(new String(sample, ISO_8859_1));
+        for (Charset encoding : ENCODINGS) {
+            String text = new String(sample, encoding);
+            boolean startsWithAscii = text.length() > 1
+                    && PRINTABLE.matchesAllOf(text.substring(0, Math.min(text.length(), PREFIX_LENGTH)));
+            if (startsWithAscii || 2 * delimiters.countIn(text) > delimiterByteCount) {
+                return encoding;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,38 @@
+package io.cinder.format.value;
+
+import com.google.common.base.CharMatcher;
+import io.cinder.core.schema.DataType;
+import java.util.regex.Pattern;
+
+/// The columns that reject text such as `1.000`, whose point may be a decimal or a thousands separator.
+public enum GroupingCheck {
+    /// The request declares a separator, or the syntax defines it.
+    NONE,
+    /// Those with fewer than three fractional digits, for which the text would be an unusual fraction.
+    SMALL_SCALES,
+    /// All numeric columns, because the input suggests a locale with decimal commas.
+    ALL_NUMBERS;
+
+    public static final int GROUP_DIGIT_COUNT = 3;
+
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
+
+    public boolean appliesTo(DataType type) {
+        return switch (type.kind()) {
+            case TINYINT, SMALLINT, INT, BIGINT, DECIMAL ->
+                this == ALL_NUMBERS || (this == SMALL_SCALES && type.scale() < GROUP_DIGIT_COUNT);
+            case FLOAT, DOUBLE -> this == ALL_NUMBERS;
+            case BOOLEAN, DATE, DATETIME, CHAR, VARCHAR, STRING -> false;
+        };
+    }
+
+    void checkText(DataType type, String text) throws InvalidValueException {
+        if (appliesTo(type)
+                && AMBIGUOUS_NUMBER
+                        .matcher(CharMatcher.whitespace().trimFrom(text))
+                        .matches()) {
+            throw new InvalidValueException(
+                    "ambiguous number; if the point starts a fraction, set decimal_separator to '.'; if it groups digits, load CSV with decimal_separator ',' and thousands_separator '.'");
+        }
+    }
+}
