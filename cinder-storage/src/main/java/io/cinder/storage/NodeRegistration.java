@@ -1,6 +1,5 @@
 package io.cinder.storage;
 
-import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
@@ -13,9 +12,9 @@ import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Rpc;
-import io.cinder.storage.file.DataDirectory;
 import io.cinder.storage.file.DiskRetries;
-import io.cinder.storage.file.MirroredFile;
+import io.cinder.storage.file.IdentityFile;
+import io.cinder.storage.file.IdentityFile.DiskIdentity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -29,18 +28,18 @@ import org.slf4j.LoggerFactory;
 /// Starts a new incarnation of a node, and ties its disk to one cluster and one node name. It runs on the event loop.
 public final class NodeRegistration {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRegistration.class);
-    private static final RecordCodec<DiskIdentity> CODEC = RecordCodec.of(DiskIdentity.class);
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final Environment environment;
     private final CoordinatorClient coordinator;
-    private final MirroredFile<DiskIdentity> identityFile;
+    private final IdentityFile identityFile;
 
     private NodeRegistration(Environment environment, CoordinatorClient coordinator) {
         this.environment = environment;
         this.coordinator = coordinator;
-        this.identityFile = new MirroredFile<>(environment.disk(), "identity", CODEC);
+        this.identityFile = new IdentityFile(environment.disk());
     }
 
     /// Registers the node called `name`, and retries until a leader answers.
@@ -78,13 +77,7 @@ public final class NodeRegistration {
     }
 
     private Optional<ClusterIdentity> readKnownCluster(String name) throws IOException {
-        Optional<DiskIdentity> identity = identityFile.recoverRecord();
-        if (identity.isEmpty() && DataDirectory.existsOn(environment.disk())) {
-            throw new CinderException(
-                    ErrorCode.IDENTITY_MISMATCH,
-                    "The data directory of node '%s' has data but no intact identity file; restore that file, or start with an empty directory"
-                            .formatted(name));
-        }
+        Optional<DiskIdentity> identity = identityFile.readIdentity("The data directory of node '%s'".formatted(name));
         if (identity.isPresent() && !identity.get().nodeName().equals(name)) {
             throw new CinderException(
                     ErrorCode.IDENTITY_MISMATCH,
@@ -100,7 +93,7 @@ public final class NodeRegistration {
         sendUntilAnswered(name, requestFactory, registered);
         return registered.thenCompose(response -> DiskRetries.submitTask(environment, "write the identity file", () -> {
             if (!response.cluster().equals(knownCluster)) {
-                identityFile.writeRecord(new DiskIdentity(response.cluster(), name));
+                identityFile.writeIdentity(new DiskIdentity(response.cluster(), name));
             }
             return response;
         }));
@@ -126,7 +119,4 @@ public final class NodeRegistration {
                     }
                 });
     }
-
-    /// The record of the identity file.
-    record DiskIdentity(ClusterIdentity cluster, String nodeName) {}
 }

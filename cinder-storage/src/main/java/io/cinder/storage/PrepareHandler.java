@@ -3,60 +3,89 @@ package io.cinder.storage;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.compaction.Compactor;
 import io.cinder.storage.repair.PendingSegmentFetcher;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.StorageDisk;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /// Stores the segments of a [Prepare], and confirms the parts that are then whole. It runs on the event loop.
+///
+/// A disk that is full, failing or slow costs only its own tablets, which the response lists as refused. If that is
+/// true of every disk that the request uses, the request fails with the cause.
+
 final class PrepareHandler {
-    private final LocalStorage storage;
+    /// How long a response waits for its other disks after the first. A sync of a busy disk takes a tenth of this.
+    private static final Duration SLOW_DISK_TIMEOUT = Duration.ofMillis(250);
+
     private final NodeIncarnation incarnation;
+    private final Scheduler scheduler;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
     private final Compactor compactor;
     private final PendingSegmentFetcher fetcher;
 
+    /// The share of a request that belongs to one disk.
+    private static final class DiskWrite {
+        final List<Prepare.PendingSegment> segments = new ArrayList<>();
+        final List<Prepare.Confirmation> confirmations = new ArrayList<>();
+        boolean succeeded;
+    }
+
     PrepareHandler(
-            LocalStorage storage, NodeIncarnation incarnation, Compactor compactor, PendingSegmentFetcher fetcher) {
-        this.storage = storage;
-        this.incarnation = incarnation;
+            NodeContext context,
+            ReplicaStore replicas,
+            PendingStore pending,
+            Compactor compactor,
+            PendingSegmentFetcher fetcher) {
+        this.incarnation = context.incarnation();
+        this.scheduler = context.environment().scheduler();
+        this.replicas = replicas;
+        this.pending = pending;
         this.compactor = compactor;
         this.fetcher = fetcher;
     }
 
     CompletableFuture<Prepare.Response> handlePrepare(Prepare request) {
-        if (!request.segments().isEmpty() && !storage.diskMonitor().hasSpaceForLoads()) {
-            return CompletableFuture.failedFuture(new CinderException(
-                    ErrorCode.DISK_FULL,
-                    "The disk of nodeId=%s is full: %s"
-                            .formatted(
-                                    incarnation.nodeId(), storage.diskMonitor().describeSpace())));
-        }
         Set<TabletId> refusedTabletIds = findTabletsOverLimit(request);
-        return storage.log()
-                .appendSegments(request.transactionId(), selectNewSegments(request, refusedTabletIds))
-                .thenCompose(_ -> {
-                    List<Prepare.ConfirmedTablet> confirmed = confirmParts(request);
-                    return confirmed.size() == request.confirmations().size()
-                            ? CompletableFuture.completedFuture(confirmed)
-                            : fetchIncompleteParts(request, refusedTabletIds).thenApply(_ -> confirmParts(request));
-                })
-                .thenApply(confirmed -> new Prepare.Response(incarnation, confirmed, refusedTabletIds));
+        Map<StorageDisk, DiskWrite> writes = divideRequest(request, refusedTabletIds);
+        List<CompletableFuture<Void>> results = new ArrayList<>();
+        writes.forEach((disk, write) -> results.add(storeSegments(request.transactionId(), disk, write)));
+        return awaitDisks(results).handle((_, failure) -> {
+            if (failure != null && writes.values().stream().noneMatch(write -> write.succeeded)) {
+                throw CinderException.from(failure);
+            }
+            for (DiskWrite write : writes.values()) {
+                if (!write.succeeded) {
+                    write.segments.forEach(segment -> refusedTabletIds.add(segment.tabletId()));
+                }
+            }
+            return new Prepare.Response(incarnation, confirmParts(request), refusedTabletIds);
+        });
     }
 
     private Set<TabletId> findTabletsOverLimit(Prepare request) {
         Set<TabletId> tabletIds = new LinkedHashSet<>();
         for (Prepare.PendingSegment segment : request.segments()) {
-            Replica replica = storage.replicas().findReplica(segment.tabletId());
+            Replica replica = replicas.findReplica(segment.tabletId());
             if (replica != null && compactor.isOverLimit(replica)) {
                 tabletIds.add(segment.tabletId());
             }
@@ -64,27 +93,64 @@ final class PrepareHandler {
         return tabletIds;
     }
 
-    /// A loader that needs a refused tablet repeats the whole request, which must not fill the log with copies.
-    private List<Prepare.PendingSegment> selectNewSegments(Prepare request, Set<TabletId> refusedTabletIds) {
-        if (refusedTabletIds.isEmpty()) {
-            return request.segments();
+    private Map<StorageDisk, DiskWrite> divideRequest(Prepare request, Set<TabletId> refusedTabletIds) {
+        Map<StorageDisk, DiskWrite> writes = new LinkedHashMap<>();
+        for (Prepare.PendingSegment segment : request.segments()) {
+            if (!refusedTabletIds.contains(segment.tabletId())) {
+                StorageDisk disk = replicas.selectDisk(segment.tabletId());
+                DiskWrite write = writes.computeIfAbsent(disk, _ -> new DiskWrite());
+                // A loader that needs a refused tablet repeats the whole request, which must not fill the log with
+                // copies.
+                if (!pending.holdsSegment(
+                        disk, new PartId(request.transactionId(), segment.tabletId()), segment.segmentIndex())) {
+                    write.segments.add(segment);
+                }
+            }
         }
-        return request.segments().stream()
-                .filter(segment -> !refusedTabletIds.contains(segment.tabletId())
-                        && !storage.pending()
-                                .holdsSegment(
-                                        new PartId(request.transactionId(), segment.tabletId()),
-                                        segment.segmentIndex()))
-                .toList();
+        for (Prepare.Confirmation confirmation : request.confirmations()) {
+            TabletId tabletId = confirmation.manifest().tabletId();
+            if (!refusedTabletIds.contains(tabletId)) {
+                writes.computeIfAbsent(replicas.selectDisk(tabletId), _ -> new DiskWrite())
+                        .confirmations
+                        .add(confirmation);
+            }
+        }
+        return writes;
     }
 
-    private CompletableFuture<Void> fetchIncompleteParts(Prepare request, Set<TabletId> refusedTabletIds) {
+    private CompletableFuture<Void> storeSegments(TransactionId transactionId, StorageDisk disk, DiskWrite write) {
+        if (!write.segments.isEmpty() && !disk.acceptsLoads()) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.DISK_FULL,
+                    "The disk of nodeId=%s is full: %s"
+                            .formatted(incarnation.nodeId(), disk.getMonitor().describeSpace())));
+        }
+        return disk.getLog()
+                .appendSegments(transactionId, write.segments)
+                .thenCompose(_ -> fetchIncompleteParts(transactionId, write.confirmations))
+                .thenRun(() -> write.succeeded = true);
+    }
+
+    /// Completes like all of `results`, or normally at [#SLOW_DISK_TIMEOUT] after the first success.
+    private CompletableFuture<Void> awaitDisks(List<CompletableFuture<Void>> results) {
+        CompletableFuture<Void> all = Futures.allOf(results);
+        if (results.size() > 1) {
+            var firstSuccess = new CompletableFuture<Void>();
+            results.forEach(result -> Futures.addCallback(result, scheduler, firstSuccess::complete, _ -> {}));
+            var _ = firstSuccess.thenRun(() -> {
+                Cancellable timer = scheduler.schedule(SLOW_DISK_TIMEOUT, () -> all.complete(null));
+                Futures.addCallback(all, scheduler, _ -> timer.cancel(), _ -> timer.cancel());
+            });
+        }
+        return all;
+    }
+
+    private CompletableFuture<Void> fetchIncompleteParts(
+            TransactionId transactionId, List<Prepare.Confirmation> confirmations) {
         List<CompletableFuture<Void>> fetches = new ArrayList<>();
-        for (Prepare.Confirmation confirmation : request.confirmations()) {
-            if (!storage.pending().holdsWholePart(request.transactionId(), confirmation.manifest())
-                    && !refusedTabletIds.contains(confirmation.manifest().tabletId())
-                    && storage.diskMonitor().hasSpaceForLoads()) {
-                fetches.add(fetcher.fetchPart(request.transactionId(), confirmation));
+        for (Prepare.Confirmation confirmation : confirmations) {
+            if (!pending.holdsWholePart(transactionId, confirmation.manifest())) {
+                fetches.add(fetcher.fetchPart(transactionId, confirmation));
             }
         }
         return Futures.allOf(fetches);
@@ -95,8 +161,8 @@ final class PrepareHandler {
                 new ArrayList<>(request.confirmations().size());
         for (Prepare.Confirmation confirmation : request.confirmations()) {
             TabletManifest manifest = confirmation.manifest();
-            if (storage.pending().holdsWholePart(request.transactionId(), manifest)) {
-                Replica replica = storage.replicas().findReplica(manifest.tabletId());
+            if (pending.holdsWholePart(request.transactionId(), manifest)) {
+                Replica replica = replicas.findReplica(manifest.tabletId());
                 confirmedTablets.add(new Prepare.ConfirmedTablet(
                         manifest.tabletId(), replica == null ? 0 : compactor.getCompactionDebt(replica)));
             }

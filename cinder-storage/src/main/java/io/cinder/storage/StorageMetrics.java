@@ -1,33 +1,42 @@
 package io.cinder.storage;
 
+import com.google.common.collect.Lists;
+import io.cinder.storage.StorageStatistics.DiskStatistics;
 import io.cinder.storage.compaction.Compactor;
-import io.cinder.storage.file.DataFile;
-import io.cinder.storage.file.FileKind;
 import io.cinder.storage.repair.RepairScheduler;
-import io.cinder.storage.replica.LocalStorage;
-import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.Collection;
-import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.function.ToLongFunction;
 
 /// Collects [StorageStatistics] on the event loop, and exposes the last ones to any thread.
 final class StorageMetrics {
     private static final String NAME_PREFIX = "cinder_storage_";
 
-    private final LocalStorage storage;
+    private final SegmentStore segments;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
     private final Compactor compactor;
     private final RepairScheduler repairs;
     private final PrometheusRegistry registry;
-    private IntSummaryStatistics segmentCounts = new IntSummaryStatistics();
-    private long countedChangeCount;
+
     private volatile StorageStatistics statistics = StorageStatistics.EMPTY;
 
-    StorageMetrics(LocalStorage storage, Compactor compactor, RepairScheduler repairs, PrometheusRegistry registry) {
-        this.storage = storage;
+    StorageMetrics(
+            SegmentStore segments,
+            ReplicaStore replicas,
+            PendingStore pending,
+            Compactor compactor,
+            RepairScheduler repairs,
+            PrometheusRegistry registry) {
+        this.segments = segments;
+        this.replicas = replicas;
+        this.pending = pending;
         this.compactor = compactor;
         this.repairs = repairs;
         this.registry = registry;
@@ -46,6 +55,14 @@ final class StorageMetrics {
         registerGauge("file_bytes", "Size of all data files", StorageStatistics::fileBytes);
         registerGauge("files", "Data files", StorageStatistics::fileCount);
         registerGauge("usable_bytes", "Free disk space", StorageStatistics::usableBytes);
+        registerGauge("footer_cache_bytes", "Memory of cached segment footers", StorageStatistics::footerCacheBytes);
+        registerDiskGauge("disk_online", "1 if the disk is in service", disk -> disk.isOnline() ? 1 : 0);
+        registerDiskGauge("disk_stored_bytes", "Size of the disk's live segments", DiskStatistics::storedBytes);
+        registerDiskGauge("disk_usable_bytes", "Free space of the disk", DiskStatistics::usableBytes);
+        registerCounter(
+                "missing_files_total",
+                "Data files that another process deleted",
+                StorageStatistics.Totals::missingFileCount);
         registerCounter("compacted_rows_total", "Rows written by merges", StorageStatistics.Totals::compactedRowCount);
         registerCounter("repaired_bytes_total", "Bytes fetched by repair", StorageStatistics.Totals::repairedBytes);
         registerCounter("corrupt_rowsets_total", "Checksum failures", StorageStatistics.Totals::corruptRowsetCount);
@@ -57,40 +74,63 @@ final class StorageMetrics {
     }
 
     void refreshStatistics() {
-        ReplicaStore replicas = storage.replicas();
-        // An idle node does no work per replica.
-        if (countedChangeCount != replicas.getChangeCount()) {
-            countedChangeCount = replicas.getChangeCount();
-            segmentCounts = replicas.getReplicas().stream()
-                    .mapToInt(Replica::getSegmentCount)
-                    .summaryStatistics();
-        }
+
         int gapReplicaCount = replicas.getReplicasWithGaps().size();
         long compactingReplicaCount = compactor.getUnsettledReplicas().stream()
                 .filter(replica -> !replica.hasGap())
                 .count();
-        Collection<DataFile> files = storage.directory().getFiles();
+        List<StorageDisk> disks = segments.getDisks();
+        List<StorageDisk> onlineDisks = segments.listOnlineDisks();
         statistics = new StorageStatistics(
                 replicas.getReplicas().size(),
                 gapReplicaCount,
                 gapReplicaCount + (int) compactingReplicaCount,
-                segmentCounts.getSum(),
-                Math.max(0, segmentCounts.getMax()),
-                storage.pending().getParts().size(),
+                replicas.getTotalSegmentCount(),
+                replicas.getMaxSegmentCount(),
+                pending.getParts().size(),
                 compactor.getRunningCount(),
-                files.stream().mapToLong(DataFile::getLiveBytes).sum(),
-                files.stream()
-                        .filter(file -> file.getKind() == FileKind.LOG)
-                        .mapToLong(DataFile::getLiveBytes)
-                        .sum(),
-                files.stream().mapToLong(DataFile::getSizeBytes).sum(),
-                files.size(),
-                storage.diskMonitor().getUsableBytes(),
+                sumValues(onlineDisks, disk -> disk.getFileTable().getLiveBytes()),
+                sumValues(onlineDisks, disk -> disk.getFileTable().sumLogLiveBytes()),
+                sumValues(onlineDisks, disk -> disk.getFileTable().getFileBytes()),
+                (int) sumValues(
+                        onlineDisks, disk -> disk.getFileTable().getFiles().size()),
+                sumValues(onlineDisks, disk -> disk.getMonitor().getUsableBytes()),
+                sumValues(onlineDisks, disk -> disk.getMonitor().getCapacityBytes()),
+                segments.getFooterCacheBytes(),
+                List.copyOf(Lists.transform(disks, StorageMetrics::describeDisk)),
                 new StorageStatistics.Totals(
                         compactor.getCompactedRowCount(),
                         repairs.getRepairedBytes(),
                         replicas.getCorruptRowsetCount(),
-                        storage.diskMonitor().getFailureCount()));
+                        sumValues(disks, disk -> disk.getMonitor().getFailureCount()),
+                        sumValues(disks, disk -> disk.getMonitor().getMissingFileCount())));
+    }
+
+    private static DiskStatistics describeDisk(StorageDisk disk) {
+        return new DiskStatistics(
+                disk.getName(),
+                disk.isOnline(),
+                disk.getFileTable().getLiveBytes(),
+                disk.getMonitor().getUsableBytes());
+    }
+
+    private static long sumValues(List<StorageDisk> disks, ToLongFunction<StorageDisk> value) {
+        long sum = 0;
+        for (StorageDisk disk : disks) {
+            sum += value.applyAsLong(disk);
+        }
+        return sum;
+    }
+
+    private void registerDiskGauge(String name, String help, ToLongFunction<DiskStatistics> value) {
+        GaugeWithCallback.builder()
+                .name(NAME_PREFIX + name)
+                .help(help)
+                .labelNames("disk")
+                .callback(callback -> statistics
+                        .disks()
+                        .forEach(disk -> callback.call((double) value.applyAsLong(disk), disk.name())))
+                .register(registry);
     }
 
     private void registerGauge(String name, String help, ToLongFunction<StorageStatistics> value) {

@@ -1,10 +1,7 @@
 package io.cinder.storage;
 
 import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.TabletId;
-import io.cinder.core.runtime.Cancellable;
-import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.fileload.FetchPiece;
 import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.protocol.node.NodeContext;
@@ -15,7 +12,6 @@ import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.LocatePendingSegments;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.replica.ReadSegmentRange;
-import io.cinder.protocol.rpc.Request;
 import io.cinder.storage.checkpoint.Checkpointer;
 import io.cinder.storage.compaction.Compactor;
 import io.cinder.storage.compaction.FileReclaimer;
@@ -29,107 +25,106 @@ import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.PendingSegmentFetcher;
 import io.cinder.storage.repair.RepairScheduler;
 import io.cinder.storage.repair.RepairSource;
-import io.cinder.storage.replica.LocalStorage;
-import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.ReplicaReader;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.replica.SnapshotReader;
 import io.cinder.storage.staging.PieceMerger;
 import io.cinder.storage.staging.StagingStore;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDevice;
+import io.cinder.storage.store.StorageDisk;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The storage engine of a registered node. It belongs to the event loop, except where a method says otherwise.
+/// Assembles the storage engine of a registered node. It belongs to the event loop, except where a method says
+/// otherwise.
+
 public final class StorageService {
     private static final Logger LOG = LoggerFactory.getLogger(StorageService.class);
 
     private final NodeContext context;
     private final StorageConfig config;
-    private final LocalStorage storage;
+    private final Scheduler scheduler;
+    private final StorageLifecycle lifecycle;
+    private final MaintenanceTimer maintenance;
+    private final SegmentStore segments;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
+    private final RowsetVerifier verifier;
+    private final PeerClient peers;
+    private final MergerPool mergers = new MergerPool();
     private final PublishSubscriber subscriber;
     private final Checkpointer checkpointer;
+    private final DiskStartup disks;
     private final Compactor compactor;
-    private final FileReclaimer reclaimer;
-    private final Scrubber scrubber;
     private final RepairScheduler repairs;
-    private final PendingPartCleaner cleaner;
-    private final HeartbeatSender heartbeats;
     private final SnapshotReader reader;
     private final StorageMetrics metrics;
     private final PieceMerger pieceMerger;
     private final CompletableFuture<CinderException> termination = new CompletableFuture<>();
-    private Cancellable maintenanceTimer = () -> {};
-    private volatile boolean ready;
 
+    /// Creates an engine that stores all replicas in the data directory of the process.
     public StorageService(NodeContext context, StorageConfig config, PrometheusRegistry registry) {
+        this(context, List.of(StorageDevice.of(context.environment())), config, registry);
+    }
+
+    public StorageService(
+            NodeContext context, List<StorageDevice> devices, StorageConfig config, PrometheusRegistry registry) {
         this.context = context;
         this.config = config;
         int epoch = context.clusterEpoch();
-        var mergers = new MergerPool();
-        var peers = new PeerClient(context);
-        storage = LocalStorage.create(context.environment(), config.files());
-        subscriber = new PublishSubscriber(context, storage);
-        checkpointer = new Checkpointer(storage, epoch, config.checkpointInterval(), subscriber::getAppliedIndex);
-        var mergeExchange = new MergeExchange(context, storage, peers, config.repair());
-        compactor = new Compactor(storage, config.compaction(), mergers, mergeExchange);
-        reclaimer = new FileReclaimer(storage, config.files().reclaimDelay());
-        scrubber = new Scrubber(storage, config.scrubInterval());
-        repairs = new RepairScheduler(storage, peers, epoch, config.repair(), compactor::isOverLimit);
-        cleaner = new PendingPartCleaner(context, storage, config.pendingCheckInterval());
-        reader = new SnapshotReader(storage, context.incarnation().nodeId(), new ReadCatchUp());
-        metrics = new StorageMetrics(storage, compactor, repairs, registry);
-        heartbeats = new HeartbeatSender(context, storage.diskMonitor(), this::handleFencing);
-
-        var fetcher = new PendingSegmentFetcher(storage, peers, config.repair());
-        var source = new RepairSource(storage, context.incarnation(), epoch, config.repair(), mergers);
-        var prepares = new PrepareHandler(storage, context.incarnation(), compactor, fetcher);
-        registerHandler(Prepare.class, request -> {
-            subscriber.recordPrepare();
-            return prepares.handlePrepare(request);
-        });
-        registerHandler(FetchPendingSegments.class, source::fetchPendingSegments);
-        registerHandler(LocatePendingSegments.class, source::locatePendingSegments);
-        registerHandler(FetchVersions.class, source::fetchVersions);
-        registerHandler(ReadSegmentRange.class, source::readSegmentRange);
-        context.rpc().registerReceiver(ClaimMerge.class, (_, claim) -> compactor.addPeerClaim(claim));
-        context.rpc().registerReceiver(AnnounceMerge.class, (_, announcement) -> {
-            if (ready) {
-                mergeExchange.fetchMerge(announcement);
-            }
-        });
-
-        var staging = new StagingStore(context, storage);
-        pieceMerger = new PieceMerger(context, storage, peers, checkpointer, this::checkReady);
-        registerHandler(StagePieces.class, staging::stagePieces);
-        registerHandler(FetchPiece.class, staging::fetchPiece);
+        scheduler = context.environment().scheduler();
+        lifecycle = new StorageLifecycle(context);
+        maintenance = new MaintenanceTimer(scheduler, config.heartbeatInterval());
+        segments = new SegmentStore(context.environment(), devices, config.files());
+        replicas = new ReplicaStore(segments);
+        pending = new PendingStore(scheduler, segments, replicas);
+        verifier = new RowsetVerifier(scheduler, segments, replicas);
+        peers = new PeerClient(context);
+        subscriber = new PublishSubscriber(context, replicas, pending);
+        checkpointer = new Checkpointer(
+                segments, replicas, pending, epoch, config.checkpointInterval(), subscriber::getAppliedIndex);
+        disks = new DiskStartup(context, segments, replicas, pending, checkpointer);
+        var mergeExchange = new MergeExchange(context, replicas, peers, config.repair());
+        compactor = new Compactor(
+                context.environment(), segments, replicas, verifier, config.compaction(), mergers, mergeExchange);
+        repairs = new RepairScheduler(scheduler, replicas, peers, epoch, config.repair(), compactor::isOverLimit);
+        reader = new SnapshotReader(
+                scheduler,
+                replicas,
+                verifier,
+                context.incarnation().nodeId(),
+                new ReadCatchUp(replicas, subscriber, repairs));
+        metrics = new StorageMetrics(segments, replicas, pending, compactor, repairs, registry);
+        pieceMerger = new PieceMerger(context, replicas, pending, peers, checkpointer, lifecycle::checkServing);
+        registerLoadHandlers();
+        registerPeerHandlers(mergeExchange);
+        addMaintenanceJobs();
+        addComponents();
     }
 
-    /// Recovers the disk and reads the node's assignments. The result completes when the node serves requests.
+    /// Recovers the disks and reads the node's assignments. The result completes when the node serves requests.
     public CompletableFuture<Void> start() {
-        return storage.diskMonitor()
-                .measureSpace()
-                .thenCompose(_ -> checkpointer.recoverState())
-                .thenCompose(subscriber::start)
-                .thenRun(this::startServing);
+        return disks.openDisks().thenCompose(subscriber::start).thenRun(lifecycle::startServing);
     }
 
     /// Stops serving, writes a last checkpoint and closes the files. Nothing is lost if a process ends without this.
     public CompletableFuture<Void> stop() {
-        boolean wasReady = ready;
-        stopServing();
+        boolean wasServing = lifecycle.isServing();
+        lifecycle.stopServing();
         CompletableFuture<Void> checkpoint =
-                wasReady ? checkpointer.writeCheckpoint() : CompletableFuture.completedFuture(null);
-        return checkpoint.thenCompose(_ -> context.environment().workers().submit(WorkClass.LOG_IO, () -> {
-            storage.directory().close();
-            return null;
-        }));
+                wasServing ? checkpointer.writeCheckpoint() : CompletableFuture.completedFuture(null);
+        return checkpoint.thenCompose(_ -> segments.closeFiles());
     }
 
     /// Any thread may call this.
     public boolean isReady() {
-        return ready;
+        return lifecycle.isServing();
     }
 
     public PieceMerger getPieceMerger() {
@@ -151,77 +146,66 @@ public final class StorageService {
         return termination;
     }
 
-    private <R, Q extends Request<R>> void registerHandler(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-        context.rpc().registerHandler(type, request -> {
-            checkReady();
-            return handler.apply(request);
+    private void registerLoadHandlers() {
+        var fetcher = new PendingSegmentFetcher(scheduler, replicas, pending, peers, config.repair());
+        var prepares = new PrepareHandler(context, replicas, pending, compactor, fetcher);
+        lifecycle.registerHandler(Prepare.class, request -> {
+            subscriber.recordPrepare();
+            return prepares.handlePrepare(request);
+        });
+        var staging = new StagingStore(context, segments);
+        lifecycle.registerHandler(StagePieces.class, staging::stagePieces);
+        lifecycle.registerHandler(FetchPiece.class, staging::fetchPiece);
+    }
+
+    private void registerPeerHandlers(MergeExchange mergeExchange) {
+        var source = new RepairSource(context, segments, replicas, pending, verifier, config.repair(), mergers);
+        lifecycle.registerHandler(FetchPendingSegments.class, source::fetchPendingSegments);
+        lifecycle.registerHandler(LocatePendingSegments.class, source::locatePendingSegments);
+        lifecycle.registerHandler(FetchVersions.class, source::fetchVersions);
+        lifecycle.registerHandler(ReadSegmentRange.class, source::readSegmentRange);
+        context.rpc().registerReceiver(ClaimMerge.class, (_, claim) -> compactor.addPeerClaim(claim));
+        context.rpc().registerReceiver(AnnounceMerge.class, (_, announcement) -> {
+            if (lifecycle.isServing()) {
+                mergeExchange.fetchMerge(announcement);
+            }
         });
     }
 
-    private void checkReady() {
-        if (!ready) {
-            throw new CinderException(
-                    ErrorCode.UNREACHABLE,
-                    "The storage of nodeId=%s is starting or stopping"
-                            .formatted(context.incarnation().nodeId()));
+    private void addMaintenanceJobs() {
+        maintenance.addJob(() -> segments.getDisks().forEach(StorageDisk::runMaintenance));
+        var cleaner = new PendingPartCleaner(context, replicas, pending, config.pendingCheckInterval());
+        maintenance.addJob(() -> cleaner.cleanParts(subscriber.getAppliedIndex()));
+        maintenance.addJob(() -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes()));
+        maintenance.addJob(repairs::startDueRepairs);
+        maintenance.addJob(compactor::startDueMerges);
+        for (StorageDisk disk : segments.getDisks()) {
+            var reclaimer = new FileReclaimer(
+                    disk, segments, replicas, pending, verifier, config.files().reclaimDelay());
+            maintenance.addJob(reclaimer::reclaimFiles);
         }
+        maintenance.addJob(metrics::refreshStatistics);
+        var heartbeats = new HeartbeatSender(context, this::handleFencing);
+        maintenance.addJob(() -> heartbeats.sendHeartbeat(
+                subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics()));
     }
 
-    private void startServing() {
-        ready = true;
-        reader.setServing(true);
-        compactor.setEnabled(true);
-        scrubber.start();
-        runMaintenance();
-    }
-
-    private void stopServing() {
-        ready = false;
-        maintenanceTimer.cancel();
-        reader.setServing(false);
-        compactor.setEnabled(false);
-        scrubber.stop();
-        repairs.stop();
-        subscriber.stop();
+    private void addComponents() {
+        lifecycle.addComponent(() -> reader.setServing(true), () -> reader.setServing(false));
+        lifecycle.addComponent(() -> compactor.setEnabled(true), () -> compactor.setEnabled(false));
+        for (StorageDisk disk : segments.getDisks()) {
+            var scrubber = new Scrubber(disk, replicas, verifier, config.scrubInterval());
+            lifecycle.addComponent(scrubber::start, scrubber::stop);
+        }
+        lifecycle.addComponent(maintenance::start, maintenance::stop);
+        lifecycle.addStopAction(repairs::stop);
+        lifecycle.addStopAction(subscriber::stop);
+        lifecycle.addStopAction(disks::stop);
     }
 
     private void handleFencing(CinderException cause) {
         LOG.error("Stopping incarnation={}: {}", context.incarnation(), cause.getMessage());
-        stopServing();
+        lifecycle.stopServing();
         termination.complete(cause);
-    }
-
-    private void runMaintenance() {
-        maintenanceTimer = storage.getScheduler().schedule(config.heartbeatInterval(), this::runMaintenance);
-        storage.diskMonitor().refreshSpace();
-        storage.log().releaseIdleFiles();
-        cleaner.cleanParts(subscriber.getAppliedIndex());
-        checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes());
-        repairs.startDueRepairs();
-        compactor.startDueMerges();
-        reclaimer.reclaimFiles();
-        metrics.refreshStatistics();
-        heartbeats.sendHeartbeat(
-                subscriber.getAppliedIndex(),
-                checkpointer.getDurableState(),
-                getStatistics().maxSegmentCount());
-    }
-
-    private final class ReadCatchUp implements SnapshotReader.CatchUp {
-        @Override
-        public void pollPublishes() {
-            subscriber.pollImmediately();
-        }
-
-        @Override
-        public void fetchVersions(TabletId tabletId, long version) {
-            Replica replica = storage.replicas().findReplica(tabletId);
-            if (replica == null || replica.getPublishedVersion() < version) {
-                subscriber.pollAllCoordinators();
-            }
-            if (replica != null) {
-                repairs.repairUrgently(replica, Math.min(version, replica.getPublishedVersion()));
-            }
-        }
     }
 }

@@ -1,11 +1,14 @@
 package io.cinder.storage;
 
+import java.util.List;
 /// The state of a node's storage at its last heartbeat.
 ///
 /// @param unsettledReplicaCount the replicas that have a gap, or a compaction that is running or due
 /// @param storedBytes the size of all live segments, pending ones included
 /// @param logLiveBytes the part of `storedBytes` that is still in the segment log
 /// @param fileBytes the size of all data files
+/// @param usableBytes like `capacityBytes`, the sum over the online disks
+
 public record StorageStatistics(
         int replicaCount,
         int gapReplicaCount,
@@ -19,10 +22,20 @@ public record StorageStatistics(
         long fileBytes,
         int fileCount,
         long usableBytes,
+        long capacityBytes,
+        long footerCacheBytes,
+        List<DiskStatistics> disks,
         Totals totals) {
     static final StorageStatistics EMPTY =
-            new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, new Totals(0, 0, 0, 0));
+            new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new Totals(0, 0, 0, 0, 0));
+
+    public record DiskStatistics(String name, boolean isOnline, long storedBytes, long usableBytes) {}
 
     /// Counts since the process started.
-    public record Totals(long compactedRowCount, long repairedBytes, long corruptRowsetCount, long diskFailureCount) {}
+    public record Totals(
+            long compactedRowCount,
+            long repairedBytes,
+            long corruptRowsetCount,
+            long diskFailureCount,
+            long missingFileCount) {}
 }

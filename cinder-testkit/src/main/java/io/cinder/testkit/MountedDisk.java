@@ -70,6 +70,11 @@ final class MountedDisk implements Disk {
     }
 
     @Override
+    public long getChangeStamp(String path) throws IOException {
+        return listDirectory(path).hashCode();
+    }
+
+    @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         device.beginChange(generation);
         Inode inode = getInode(sourcePath, false);

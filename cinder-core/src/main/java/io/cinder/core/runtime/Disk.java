@@ -22,6 +22,10 @@ public interface Disk {
     /// Returns the sorted names of the entries of a directory.
     List<String> listDirectory(String path) throws IOException;
 
+    /// Returns a number that changes with the entries of a directory, at far less cost than a listing. Changes that
+    /// are less than 2 s apart may share a stamp.
+    long getChangeStamp(String path) throws IOException;
+
     /// Atomically moves a file, replacing any file at `targetPath`.
     void renameFile(String sourcePath, String targetPath) throws IOException;
 

@@ -15,4 +15,9 @@ public record Environment(
         Disk disk,
         InstantSource wallClock,
         RandomGenerator random,
-        MemoryBudget memory) {}
+        MemoryBudget memory) {
+    /// Returns the environment of a further disk of the process, which has its own threads.
+    public Environment withDisk(Disk otherDisk, Workers diskWorkers) {
+        return new Environment(scheduler, diskWorkers, otherDisk, wallClock, random, memory);
+    }
+}

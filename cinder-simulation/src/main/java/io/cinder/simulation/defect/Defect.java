@@ -46,7 +46,7 @@ public enum Defect {
                 yield Map.of(
                         "io.cinder.storage.replica.SnapshotReader",
                         patch,
-                        "io.cinder.storage.replica.PinnedSnapshot",
+                        "io.cinder.storage.replica.LeasedSnapshot",
                         patch);
             }
             case NO_FSYNC ->

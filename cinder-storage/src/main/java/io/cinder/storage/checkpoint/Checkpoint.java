@@ -6,17 +6,18 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Disk;
-import io.cinder.protocol.replica.FetchVersions.SegmentLocation;
 import io.cinder.protocol.replica.PartId;
+import io.cinder.storage.file.FileTable;
 import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LogPosition;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.replica.Rowset;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/// The location of every live segment of a node at one instant. It is the record of a [MirroredFile].
+/// The location of every live segment of one disk at one instant. It is the record of a [MirroredFile].
 ///
 /// @param epoch the cluster epoch to which the versions belong
 /// @param nextFileNumber exceeds the number of every file that this checkpoint refers to
@@ -35,25 +36,31 @@ record Checkpoint(
         return new MirroredFile<>(disk, "checkpoint", CODEC);
     }
 
+    record SegmentEntry(long fileNumber, long fileOffset, long sizeBytes) {
+        static SegmentEntry of(StoredSegment segment) {
+            return new SegmentEntry(segment.getFile().getNumber(), segment.getFileOffset(), segment.getSizeBytes());
+        }
+
+        Optional<StoredSegment> findSegment(FileTable files) {
+            return files.findSegment(fileNumber, fileOffset, sizeBytes);
+        }
+    }
+
     record ReplicaEntry(TabletId tabletId, TableId tableId, List<RowsetEntry> rowsets) {}
 
-    record RowsetEntry(
-            long[] versionRanges, @Nullable TransactionId loadTransactionId, List<SegmentLocation> segments) {
+    record RowsetEntry(long[] versionRanges, @Nullable TransactionId loadTransactionId, List<SegmentEntry> segments) {
         static RowsetEntry of(Rowset rowset) {
             return new RowsetEntry(
                     rowset.getVersions().toArray(),
                     rowset.getLoadTransactionId(),
-                    Lists.transform(rowset.getSegments(), StoredSegment::getLocation));
+                    Lists.transform(rowset.getSegments(), SegmentEntry::of));
         }
     }
 
-    record PendingEntry(PartId part, int segmentIndex, int rowCount, SegmentLocation location) {
+    record PendingEntry(PartId part, int segmentIndex, int rowCount, SegmentEntry location) {
         static PendingEntry of(LoggedSegment segment) {
             return new PendingEntry(
-                    segment.part(),
-                    segment.segmentIndex(),
-                    segment.rowCount(),
-                    segment.stored().getLocation());
+                    segment.part(), segment.segmentIndex(), segment.rowCount(), SegmentEntry.of(segment.stored()));
         }
     }
 }

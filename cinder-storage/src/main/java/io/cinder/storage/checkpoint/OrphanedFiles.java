@@ -2,11 +2,12 @@ package io.cinder.storage.checkpoint;
 
 import com.google.common.collect.Maps;
 import io.cinder.storage.file.DataFile;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.file.FileLease;
 import io.cinder.storage.replica.Replica;
-import java.util.ArrayList;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,47 +18,57 @@ import org.slf4j.LoggerFactory;
 final class OrphanedFiles {
     private static final Logger LOG = LoggerFactory.getLogger(OrphanedFiles.class);
 
-    private final LocalStorage storage;
-    private final List<DataFile> files = new ArrayList<>();
+    private final StorageDisk disk;
+    private final SegmentStore segments;
+    private final ReplicaStore replicas;
+    private final FileLease lease = new FileLease();
+    private long lastFileNumber;
     private @Nullable Map<Replica, Long> requiredVersions;
 
-    OrphanedFiles(LocalStorage storage) {
-        this.storage = storage;
+    OrphanedFiles(StorageDisk disk, SegmentStore segments, ReplicaStore replicas) {
+        this.disk = disk;
+        this.segments = segments;
+        this.replicas = replicas;
     }
 
-    void retainFilesThrough(long lastFileNumber) {
-        storage.directory().getFiles().stream()
-                .filter(file -> file.getNumber() <= lastFileNumber)
-                .forEach(files::add);
-        files.forEach(DataFile::pin);
-        if (!files.isEmpty()) {
+    void retainFilesThrough(long maxFileNumber) {
+        for (DataFile file : disk.getFileTable().getFiles()) {
+            if (file.getNumber() <= maxFileNumber) {
+                lease.addFile(file);
+                lastFileNumber = file.getNumber();
+            }
+        }
+        if (lastFileNumber > 0) {
             LOG.warn(
-                    "The data files through path={} have no checkpoint. They stay until repair has closed all gaps",
-                    files.getLast().getPath());
+                    "The files of disk={} through fileNumber={} have no checkpoint. They stay until repair has closed all gaps",
+                    disk.getName(),
+                    lastFileNumber);
         }
     }
 
     /// Returns the highest number of a retained file, or 0.
     long getLastFileNumber() {
-        return files.isEmpty() ? 0 : files.getLast().getNumber();
+        return lastFileNumber;
     }
 
     /// The node must have read its assignments, which tell it what it lacks.
     void releaseFilesIfReplaced() {
-        if (files.isEmpty()) {
+        if (lastFileNumber == 0) {
             return;
         }
         if (requiredVersions == null) {
-            requiredVersions = new LinkedHashMap<>(
-                    Maps.toMap(storage.replicas().getReplicasWithGaps(), Replica::getPublishedVersion));
+            requiredVersions =
+                    new LinkedHashMap<>(Maps.toMap(replicas.getReplicasWithGaps(), Replica::getPublishedVersion));
         }
         requiredVersions
                 .entrySet()
                 .removeIf(entry ->
                         entry.getKey().isRemoved() || entry.getKey().getContiguousVersion() >= entry.getValue());
         if (requiredVersions.isEmpty()) {
-            files.forEach(DataFile::unpin);
-            files.clear();
+            segments.removeWhenReplaced(() -> {
+                lease.close();
+                lastFileNumber = 0;
+            });
         }
     }
 }

@@ -1,88 +1,99 @@
 package io.cinder.storage.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
+import io.cinder.storage.file.DiskRetries;
+import io.cinder.storage.file.IdentityFile;
+import io.cinder.storage.file.IdentityFile.DiskIdentity;
 import io.cinder.storage.file.MirroredFile;
-import io.cinder.storage.file.StoredSegment;
-import io.cinder.storage.log.LogPosition;
-import io.cinder.storage.log.LoggedSegment;
-import io.cinder.storage.log.SegmentLog;
-import io.cinder.storage.replica.LocalStorage;
-import io.cinder.storage.replica.Replica;
-import io.cinder.storage.replica.Rowset;
-import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
-/// Rebuilds a node's state from its checkpoint and the segment log after it. No segment is opened.
-final class StorageRecovery {
-    private static final Logger LOG = LoggerFactory.getLogger(StorageRecovery.class);
+/// Reads all disks of a starting node in parallel, and fills its stores. It belongs to the event loop.
+public final class StorageRecovery {
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
+    private final Checkpointer checkpointer;
+    private final int currentEpoch;
+    private final Map<StorageDisk, CompletableFuture<DiskRecovery>> reads = new LinkedHashMap<>();
+    private final Set<StorageDisk> failingDisks = ConcurrentHashMap.newKeySet();
 
-    private final LocalStorage storage;
-    private final Checkpoint checkpoint;
-    private final List<LoggedSegment> laterSegments;
-
-    private StorageRecovery(LocalStorage storage, Checkpoint checkpoint, List<LoggedSegment> laterSegments) {
-        this.storage = storage;
-        this.checkpoint = checkpoint;
-        this.laterSegments = laterSegments;
+    public StorageRecovery(ReplicaStore replicas, PendingStore pending, Checkpointer checkpointer, int currentEpoch) {
+        this.replicas = replicas;
+        this.pending = pending;
+        this.checkpointer = checkpointer;
+        this.currentEpoch = currentEpoch;
     }
 
-    /// Reads the disk. It blocks.
-    ///
-    /// @param currentEpoch the epoch of a disk without a checkpoint, which holds no versions
-    static StorageRecovery readDisk(LocalStorage storage, MirroredFile<Checkpoint> file, int currentEpoch)
-            throws IOException {
-        Optional<Checkpoint> recovered = file.recoverRecord();
-        if (recovered.isEmpty()) {
-            file.renameDamagedCopies();
+    /// Restores the state on `disks`, and returns the earliest cluster epoch of its versions.
+    public CompletableFuture<Integer> recoverState(List<StorageDisk> disks, DiskIdentity identity) {
+        for (StorageDisk disk : disks) {
+            MirroredFile<Checkpoint> file =
+                    checkpointer.getDiskCheckpointer(disk).getFile();
+            reads.put(disk, DiskRetries.submitTask(disk.getEnvironment(), "recover disk=" + disk.getName(), () -> {
+                try {
+                    new IdentityFile(disk.getEnvironment().disk()).claimDirectory(disk.getName(), identity);
+                    return DiskRecovery.readDisk(disk, file, currentEpoch);
+                } catch (IOException | CinderException failure) {
+                    failingDisks.add(disk);
+                    throw failure;
+                }
+            }));
         }
-        storage.directory().open(recovered.map(Checkpoint::nextFileNumber).orElse(1L));
-        long nextFileNumber = storage.directory().getNextFileNumber();
-        Checkpoint checkpoint = recovered.orElseGet(() -> new Checkpoint(
-                currentEpoch, nextFileNumber, LogPosition.atStartOf(0), List.of(), List.of(), nextFileNumber - 1));
-        return new StorageRecovery(
-                storage, checkpoint, SegmentLog.recoverSegments(storage.directory(), checkpoint.logPosition()));
+        return Futures.allOf(reads.values()).handle((_, _) -> restoreState());
     }
 
-    /// Fills the stores on the event loop, and returns the epoch of their versions.
-    int restoreState(OrphanedFiles orphanedFiles) {
-        orphanedFiles.retainFilesThrough(checkpoint.lastOrphanedFileNumber());
-        for (Checkpoint.ReplicaEntry entry : checkpoint.replicas()) {
-            Replica replica = storage.replicas().getOrCreateReplica(entry.tabletId(), entry.tableId());
-            entry.rowsets().forEach(rowset -> restoreRowset(replica, rowset));
-        }
-        for (Checkpoint.PendingEntry entry : checkpoint.pendingSegments()) {
-            storage.directory()
-                    .findSegment(entry.location())
-                    .map(stored -> new LoggedSegment(entry.part(), entry.segmentIndex(), entry.rowCount(), stored))
-                    .ifPresent(storage.pending()::addSegment);
-        }
-        laterSegments.forEach(storage.pending()::addSegment);
-        storage.log().start();
-        LOG.info(
-                "Recovered replicaCount={}, pendingPartCount={}, epoch={}",
-                checkpoint.replicas().size(),
-                storage.pending().getParts().size(),
-                checkpoint.epoch());
-        return checkpoint.epoch();
+    public boolean hasRead(StorageDisk disk) {
+        return requireNonNull(reads.get(disk)).isDone();
     }
 
-    private void restoreRowset(Replica replica, Checkpoint.RowsetEntry entry) {
-        VersionSet versions = VersionSet.fromArray(entry.versionRanges());
-        List<StoredSegment> segments = new ArrayList<>();
-        entry.segments()
-                .forEach(location -> storage.directory().findSegment(location).ifPresent(segments::add));
-        if (segments.size() == entry.segments().size()) {
-            storage.replicas().installRowset(replica, new Rowset(versions, entry.loadTransactionId(), segments));
-        } else {
-            LOG.error(
-                    "Lost versions={} of tabletId={}: a file is missing or truncated among locations={}",
-                    versions,
-                    replica.getTabletId(),
-                    entry.segments());
+    /// Returns whether an attempt to read `disk` has ended with an I/O error.
+    public boolean isFailing(StorageDisk disk) {
+        return failingDisks.contains(disk);
+    }
+
+    /// Starts the node without `disk`, which has not been read.
+    public void excludeDisk(StorageDisk disk) {
+        requireNonNull(reads.get(disk)).cancel(false);
+    }
+
+    private int restoreState() {
+        // Of two rowsets with one version number, that of the later epoch is valid.
+        List<DiskRecovery> recoveries = reads.values().stream()
+                .filter(read -> !read.isCancelled())
+                .map(Futures::awaitResult)
+                .sorted(Comparator.comparingInt(DiskRecovery::getEpoch).reversed())
+                .toList();
+        DiskRecovery oldest = recoveries.getLast();
+        for (DiskRecovery recovery : recoveries) {
+            if (recovery.getEpoch() != currentEpoch && recovery.getEpoch() != oldest.getEpoch()) {
+                throw new CinderException(
+                        ErrorCode.IDENTITY_MISMATCH,
+                        "disk=%s is in epoch=%d, but disk=%s is in epoch=%d; start the node once without the former"
+                                .formatted(
+                                        oldest.disk().getName(),
+                                        oldest.getEpoch(),
+                                        recovery.disk().getName(),
+                                        recovery.getEpoch()));
+            }
+            checkpointer
+                    .getDiskCheckpointer(recovery.disk())
+                    .getOrphanedFiles()
+                    .retainFilesThrough(recovery.checkpoint().lastOrphanedFileNumber());
+            recovery.restoreState(replicas, pending);
         }
+        return oldest.getEpoch();
     }
 }

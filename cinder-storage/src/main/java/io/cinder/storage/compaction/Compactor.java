@@ -5,18 +5,22 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
+import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -57,7 +61,10 @@ public final class Compactor {
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    private final LocalStorage storage;
+    private final Environment environment;
+    private final SegmentStore segmentStore;
+    private final ReplicaStore replicas;
+    private final RowsetVerifier verifier;
     private final CompactionConfig config;
     private final CompactionPolicy policy;
     private final MergerPool mergers;
@@ -75,19 +82,29 @@ public final class Compactor {
     private int runningLargeCount;
     private long compactedRowCount;
 
-    public Compactor(LocalStorage storage, CompactionConfig config, MergerPool mergers, MergeListener listener) {
+    public Compactor(
+            Environment environment,
+            SegmentStore segmentStore,
+            ReplicaStore replicas,
+            RowsetVerifier verifier,
+            CompactionConfig config,
+            MergerPool mergers,
+            MergeListener listener) {
         this.listener = listener;
-        this.peerClaims = new PeerClaims(storage.getScheduler(), this::handleReplicaChange);
-        this.storage = storage;
+        this.peerClaims = new PeerClaims(environment.scheduler(), this::handleReplicaChange);
+        this.environment = environment;
+        this.segmentStore = segmentStore;
+        this.replicas = replicas;
+        this.verifier = verifier;
         this.config = config;
         this.policy = new CompactionPolicy(config);
         this.mergers = mergers;
-        this.memoryPool = storage.environment().memory().getPool(MemoryShare.COMPACTION);
+        this.memoryPool = environment.memory().getPool(MemoryShare.COMPACTION);
         this.maxRunningCount = Math.clamp(
                 config.memoryBytes() / MIN_MERGE_MEMORY_BYTES,
                 1,
-                storage.environment().workers().getParallelism(WorkClass.BACKGROUND));
-        storage.replicas().addListener(this::handleReplicaChange);
+                environment.workers().getParallelism(WorkClass.BACKGROUND));
+        replicas.addListener(this::handleReplicaChange);
     }
 
     /// Allows or prevents new merges. They need the schemas, which a node has only after reading its assignments.
@@ -123,7 +140,7 @@ public final class Compactor {
 
     /// Leaves the claimed versions to the peer for as long as its merge should take.
     public void addPeerClaim(ClaimMerge claim) {
-        Replica replica = storage.replicas().findReplica(claim.tabletId());
+        Replica replica = replicas.findReplica(claim.tabletId());
         if (replica != null) {
             peerClaims.addClaim(replica, claim);
         }
@@ -143,7 +160,7 @@ public final class Compactor {
         if (replica.getSegmentCount() <= config.idleSegmentCount()) {
             return;
         }
-        long nowNanos = storage.getScheduler().getNanoTime();
+        long nowNanos = environment.scheduler().getNanoTime();
         Candidate candidate = candidates.computeIfAbsent(replica, _ -> new Candidate(replica, nowNanos));
         if (candidate.publishedVersion != replica.getPublishedVersion()) {
             candidate.publishedVersion = replica.getPublishedVersion();
@@ -152,7 +169,7 @@ public final class Compactor {
         if (replica.getSegmentCount() > getActiveSegmentCount(replica) && queue.add(candidate) && !dispatchScheduled) {
             // The rest of a batch of publish events is applied first, which widens the merge.
             dispatchScheduled = true;
-            storage.getScheduler().execute(() -> {
+            environment.scheduler().execute(() -> {
                 dispatchScheduled = false;
                 dispatchMerges();
             });
@@ -164,13 +181,13 @@ public final class Compactor {
             Candidate candidate = queue.removeFirst();
             List<Rowset> inputs = selectInputs(candidate);
             long inputBytes = sumSizeBytes(inputs);
+            StorageDisk disk = candidate.replica.selectDisk();
             boolean large = inputBytes >= LARGE_MERGE_BYTES;
             if (!inputs.isEmpty()
-                    && inputBytes < storage.diskMonitor().getUsableBytes()
+                    && inputBytes < disk.getMonitor().getUsableBytes()
                     && (!large || runningLargeCount < Math.max(1, maxRunningCount - 1))) {
                 VersionSet versions = VersionSet.unionOf(Lists.transform(inputs, Rowset::getVersions));
-                startMerge(new Merge(
-                        candidate, inputs, versions, large, storage.directory().createWriter()));
+                startMerge(new Merge(candidate, inputs, versions, large, disk.createWriter()));
                 queue.add(candidate);
             }
         }
@@ -185,7 +202,7 @@ public final class Compactor {
     }
 
     private List<Rowset> selectInputs(Candidate candidate) {
-        long nowNanos = storage.getScheduler().getNanoTime();
+        long nowNanos = environment.scheduler().getNanoTime();
         if (nowNanos - candidate.retryNanos < 0) {
             return List.of();
         }
@@ -211,16 +228,16 @@ public final class Compactor {
 
     private void startMerge(Merge merge) {
         Replica replica = merge.candidate().replica;
-        TableSchema schema = storage.replicas().getSchema(replica);
+        TableSchema schema = replicas.getSchema(replica);
         listener.onMergeStarted(replica, merge.versions(), sumSizeBytes(merge.inputs()));
         merge.candidate().mergingRowsets.addAll(merge.inputs());
         addRunningMerge(merge, 1);
         Futures.addCallback(
-                storage.readRowsets(WorkClass.BACKGROUND, merge.inputs(), () -> mergeRowsets(schema, merge)),
-                storage.getScheduler(),
+                segmentStore.readEntries(WorkClass.BACKGROUND, merge.inputs(), () -> mergeRowsets(schema, merge)),
+                environment.scheduler(),
                 result -> {
                     compactedRowCount += result.rowCount();
-                    storage.replicas().installRowset(replica, result.rowset());
+                    replicas.installRowset(replica, result.rowset());
                     listener.onMergeInstalled(replica, result.rowset(), result.segmentBytes());
                     finishMerge(merge);
                 },
@@ -233,9 +250,9 @@ public final class Compactor {
     private void handleFailure(Merge merge, CinderException failure) {
         Candidate candidate = merge.candidate();
 
-        candidate.retryNanos = storage.getScheduler().getNanoTime() + RETRY_DELAY.toNanos();
+        candidate.retryNanos = environment.scheduler().getNanoTime() + RETRY_DELAY.toNanos();
         if (enabled) {
-            storage.handleReadFailure("compact", candidate.replica, merge.inputs(), failure);
+            verifier.handleReadFailure("compact", candidate.replica, merge.inputs(), failure);
         }
     }
 
@@ -251,7 +268,7 @@ public final class Compactor {
                 outputs.add(merge.writer().finishSegment());
             }
         }
-        boolean isSmall = outputs.size() == 1 && outputs.getFirst().sizeBytes() <= MAX_ANNOUNCED_BYTES;
+        boolean isSmall = outputs.size() == 1 && outputs.getFirst().getSizeBytes() <= MAX_ANNOUNCED_BYTES;
         return new MergeResult(
                 new Rowset(merge.versions(), null, outputs),
                 rowCount,

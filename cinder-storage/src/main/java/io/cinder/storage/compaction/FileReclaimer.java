@@ -5,41 +5,57 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.storage.file.DataFile;
-import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.RowsetVerifier;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/// Copies the live segments out of old log files and sparse shared files, so that a checkpoint can release those
-/// files. It belongs to the event loop.
+/// Copies the live segments out of the old log files and sparse shared files of one disk, so that a checkpoint can
+/// release those files. It belongs to the event loop.
 public final class FileReclaimer {
-    /// A shared file is emptied below this share of live bytes, which bounds its disk use to 1.5 times its data.
-    private static final double MIN_LIVE_FRACTION = 2.0 / 3;
+
     /// Bounds the time for which one pass occupies a worker.
     private static final long MAX_PASS_BYTES = 128 << 20;
 
-    private final LocalStorage storage;
+    private final StorageDisk disk;
+    private final SegmentStore segmentStore;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
+    private final RowsetVerifier verifier;
     private final Duration reclaimDelay;
     private boolean running;
 
-    public FileReclaimer(LocalStorage storage, Duration reclaimDelay) {
-        this.storage = storage;
+    public FileReclaimer(
+            StorageDisk disk,
+            SegmentStore segmentStore,
+            ReplicaStore replicas,
+            PendingStore pending,
+            RowsetVerifier verifier,
+            Duration reclaimDelay) {
+        this.disk = disk;
+        this.segmentStore = segmentStore;
+        this.replicas = replicas;
+        this.pending = pending;
+        this.verifier = verifier;
         this.reclaimDelay = reclaimDelay;
     }
 
     /// Starts a pass over the files that are due, unless one is running.
     public void reclaimFiles() {
-        Set<DataFile> files = running ? Set.of() : selectFiles();
+        Set<DataFile> files = running || !disk.isOnline() ? Set.of() : selectFiles();
         if (files.isEmpty()) {
             return;
         }
@@ -48,31 +64,32 @@ public final class FileReclaimer {
         List<StoredSegment> sources = relocations.stream()
                 .flatMap(relocation -> relocation.segments().stream())
                 .toList();
-        SegmentFileWriter writer = storage.directory().createWriter();
+        SegmentFileWriter writer = disk.createWriter();
         Futures.addCallback(
-                storage.readSegments(WorkClass.BACKGROUND, sources, () -> copySegments(relocations, files, writer)),
-                storage.getScheduler(),
+                segmentStore.readSegments(
+                        WorkClass.BACKGROUND, sources, () -> copySegments(relocations, files, writer)),
+                disk.getEnvironment().scheduler(),
                 completions -> {
                     completions.forEach(Runnable::run);
                     writer.close();
                     running = false;
                 },
                 failure -> {
-                    storage.diskMonitor().reportFailure("copy segments out of old files", failure);
+                    disk.getMonitor().reportFailure("copy segments out of old files", failure);
                     writer.close();
                     running = false;
                 });
     }
 
     private Set<DataFile> selectFiles() {
-        Set<DataFile> files = new HashSet<>();
-        long remainingBytes = Math.min(MAX_PASS_BYTES, storage.diskMonitor().getUsableBytes() / 2);
-        for (DataFile file : storage.directory().getFiles()) {
-            if (isDue(file)) {
-                storage.directory().sealSharedFile(file);
+        Set<DataFile> files = new LinkedHashSet<>();
+        long remainingBytes = Math.min(MAX_PASS_BYTES, disk.getMonitor().getUsableBytes() / 2);
+        for (DataFile file : disk.getFileTable().listActiveFiles()) {
+            if (isDue(file) && !file.isMissing()) {
+                disk.getDirectory().sealSharedFile(file);
                 if (file.getLiveBytes() > 0
                         && remainingBytes > 0
-                        && file.getLiveBytes() < storage.diskMonitor().getUsableBytes()) {
+                        && file.getLiveBytes() < disk.getMonitor().getUsableBytes()) {
                     files.add(file);
                     remainingBytes -= file.getLiveBytes();
                 }
@@ -82,29 +99,28 @@ public final class FileReclaimer {
     }
 
     private boolean isDue(DataFile file) {
-        boolean reclaimable =
-                file.getKind() == FileKind.LOG || file.getLiveBytes() < MIN_LIVE_FRACTION * file.getSizeBytes();
+
         return file.hasSyncFailed()
-                || (reclaimable && file.getTimeSinceLastWrite().compareTo(reclaimDelay) >= 0);
+                || (file.isReclaimable() && file.getTimeSinceLastWrite().compareTo(reclaimDelay) >= 0);
     }
 
     private List<Relocation> planRelocations(Set<DataFile> files) {
         List<Relocation> relocations = new ArrayList<>();
-        for (Replica replica : storage.replicas().getReplicas()) {
+        for (Replica replica : replicas.listReplicasIn(files)) {
             for (Rowset rowset : replica.getRowsets()) {
                 if (usesAnyFile(rowset, files)) {
                     relocations.add(new Relocation(
                             rowset.getSegments(),
                             copies -> replaceRowset(replica, rowset, copies),
-                            failure -> storage.handleReadFailure("relocate", replica, List.of(rowset), failure)));
+                            failure -> verifier.handleReadFailure("relocate", replica, List.of(rowset), failure)));
                 }
             }
         }
-        for (LoggedSegment segment : storage.pending().listSegments()) {
-            if (files.contains(segment.stored().file())) {
+        for (LoggedSegment segment : pending.listSegments(disk)) {
+            if (files.contains(segment.stored().getFile())) {
                 relocations.add(new Relocation(
                         List.of(segment.stored()),
-                        copies -> storage.pending().relocateSegment(segment, copies.getFirst()),
+                        copies -> pending.relocateSegment(segment, copies.getFirst()),
                         failure -> handleUnreadableSegment(segment, failure)));
             }
         }
@@ -114,15 +130,15 @@ public final class FileReclaimer {
     /// A read error may be transient, so only missing bytes remove a segment that may have been acknowledged.
     private void handleUnreadableSegment(LoggedSegment segment, CinderException failure) {
         if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-            storage.pending().removeCorruptSegment(segment);
+            pending.removeCorruptSegment(segment);
         } else {
-            storage.diskMonitor().reportFailure("relocate part=" + segment.part(), failure);
+            disk.getMonitor().reportFailure("relocate part=" + segment.part(), failure);
         }
     }
 
     private static boolean usesAnyFile(Rowset rowset, Set<DataFile> files) {
         for (StoredSegment segment : rowset.getSegments()) {
-            if (files.contains(segment.file())) {
+            if (files.contains(segment.getFile())) {
                 return true;
             }
         }
@@ -131,8 +147,7 @@ public final class FileReclaimer {
 
     private void replaceRowset(Replica replica, Rowset rowset, List<StoredSegment> copies) {
         if (replica.containsRowset(rowset)) {
-            storage.replicas()
-                    .installRowset(replica, new Rowset(rowset.getVersions(), rowset.getLoadTransactionId(), copies));
+            replicas.installRowset(replica, new Rowset(rowset.getVersions(), rowset.getLoadTransactionId(), copies));
         }
     }
 
@@ -144,7 +159,7 @@ public final class FileReclaimer {
             try {
                 List<StoredSegment> copies = new ArrayList<>();
                 for (StoredSegment segment : relocation.segments()) {
-                    copies.add(files.contains(segment.file()) ? writer.copySegment(segment) : segment);
+                    copies.add(files.contains(segment.getFile()) ? writer.copySegment(segment) : segment);
                 }
                 completions.add(() -> relocation.onCopied().accept(copies));
             } catch (CinderException failure) {

@@ -1,37 +1,88 @@
 package io.cinder.storage.compaction;
 
+import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.runtime.Cancellable;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.storage.file.DataFile;
+import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.RowsetVerifier;
+import io.cinder.storage.store.StorageDisk;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
-/// Verifies the checksums of all rowsets in turn, so that corruption is repaired while other copies are intact. It
-/// belongs to the event loop.
+/// Verifies the checksums of all rowsets of one disk, so that corruption is repaired while other copies are intact.
+/// It belongs to the event loop.
+///
+/// A pass goes from the newest file to the oldest, so one file number is its whole progress, and new files cannot
+/// prolong it. That number is stored, and a restarted node resumes from it.
+
 public final class Scrubber {
-    /// Covers a terabyte a day with about 1% of a disk's bandwidth.
-    private static final long BYTES_PER_SECOND = 12 << 20;
+    private static final RecordCodec<Progress> CODEC = RecordCodec.of(Progress.class);
+
+    /// Leaves half a day of three for restarts and a busy disk. For 10 TB, it takes 46 MB/s over all disks.
+    private static final Duration MAX_PASS_DURATION = Duration.ofHours(60);
+
+    /// About 1% of a disk's bandwidth.
+    private static final long MIN_BYTES_PER_SECOND = 12 << 20;
+
     /// A small rowset costs about as much as reading this many bytes.
     private static final long MIN_ROWSET_COST_BYTES = 64 << 10;
 
-    private final LocalStorage storage;
+    /// The progress is stored this often per interval between passes: by default, once a minute.
+    private static final int SAVES_PER_PASS_INTERVAL = 60;
+
+    /// The record of the file `scrub`.
+    ///
+    /// @param fileNumber the files below this number remain; 0 between passes
+    record Progress(long fileNumber) {}
+
+    private record QueuedRowset(Replica replica, Rowset rowset) {}
+
+    private final StorageDisk disk;
+    private final ReplicaStore replicas;
+    private final RowsetVerifier verifier;
     private final Duration passInterval;
-    private final List<Replica> remainingReplicas = new ArrayList<>();
+    private final Scheduler scheduler;
+    private final MirroredFile<Progress> progressFile;
+    private final Deque<QueuedRowset> queue = new ArrayDeque<>();
+    private long fileNumber;
+    private long lastSaveNanos;
     private Cancellable timer = () -> {};
     private boolean stopped;
 
-    /// @param passInterval the time before the first pass, and between passes
-    public Scrubber(LocalStorage storage, Duration passInterval) {
-        this.storage = storage;
+    /// @param passInterval the time between passes, and before the first one unless that resumes
+    public Scrubber(StorageDisk disk, ReplicaStore replicas, RowsetVerifier verifier, Duration passInterval) {
+        this.disk = disk;
+        this.replicas = replicas;
+        this.verifier = verifier;
         this.passInterval = passInterval;
+        scheduler = disk.getEnvironment().scheduler();
+        progressFile = new MirroredFile<>(disk.getEnvironment().disk(), "scrub", CODEC);
     }
 
     public void start() {
-        scheduleStep(passInterval, this::startPass);
+        if (disk.getState() == StorageDisk.State.UNRECOVERED) {
+            return;
+        }
+        lastSaveNanos = scheduler.getNanoTime();
+        CompletableFuture<Long> stored = disk.getEnvironment()
+                .workers()
+                .submit(
+                        WorkClass.BACKGROUND,
+                        () -> progressFile
+                                .recoverRecord()
+                                .map(Progress::fileNumber)
+                                .orElse(0L));
+        continueAfter(stored.thenAccept(number -> fileNumber = number));
     }
 
     public void stop() {
@@ -39,41 +90,80 @@ public final class Scrubber {
         timer.cancel();
     }
 
-    private void startPass() {
-        storage.replicas().getReplicas().stream()
-                .filter(replica -> replica.getSegmentCount() > 0)
-                .forEach(remainingReplicas::add);
-        // A random order covers every replica even if the node restarts before each pass ends.
-        Collections.shuffle(remainingReplicas, storage.environment().random());
-        verifyNextReplica();
+    /// Returns the share of a pass that a rowset of `sizeBytes` takes on a disk with `liveBytes`.
+    static Duration computeStepDuration(long sizeBytes, long liveBytes) {
+        long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, liveBytes / MAX_PASS_DURATION.toSeconds());
+        return Duration.ofSeconds(Math.max(MIN_ROWSET_COST_BYTES, sizeBytes)).dividedBy(bytesPerSecond);
     }
 
-    private void verifyNextReplica() {
-        if (remainingReplicas.isEmpty()) {
-            start();
-        } else {
-            Replica replica = remainingReplicas.removeLast();
-            verifyNextRowset(replica, replica.getRowsets().iterator());
+    /// Without its stored progress, a pass only repeats work, so it continues after a failure.
+    private void continueAfter(CompletableFuture<?> progressAccess) {
+        Futures.addCallback(progressAccess, scheduler, _ -> startNextFile(), failure -> {
+            disk.getMonitor().reportFailure("access the progress of the scrub", failure);
+            startNextFile();
+        });
+    }
+
+    private void startNextFile() {
+        if (fileNumber == 0) {
+            fileNumber = Long.MAX_VALUE;
+            scheduleStep(passInterval, this::startNextFile);
+            return;
         }
+        Optional<DataFile> file = disk.getFileTable().findPreviousFile(fileNumber);
+        fileNumber = file.map(DataFile::getNumber).orElse(0L);
+        file.ifPresent(this::queueRowsets);
+        scheduleStep(Duration.ZERO, this::verifyNextRowset);
     }
 
-    private void verifyNextRowset(Replica replica, Iterator<Rowset> rowsets) {
-        while (rowsets.hasNext()) {
-            Rowset rowset = rowsets.next();
-            if (replica.containsRowset(rowset)) {
-                Duration delay = Duration.ofSeconds(Math.max(MIN_ROWSET_COST_BYTES, rowset.getSizeBytes()))
-                        .dividedBy(BYTES_PER_SECOND);
-                storage.verifyRowset(
-                        replica, rowset, () -> scheduleStep(delay, () -> verifyNextRowset(replica, rowsets)));
-                return;
+    private void queueRowsets(DataFile file) {
+        for (Replica replica : replicas.listReplicasIn(List.of(file))) {
+            for (Rowset rowset : replica.getRowsets()) {
+                if (rowset.getSegments().getFirst().getFile().equals(file)) {
+                    queue.add(new QueuedRowset(replica, rowset));
+                }
             }
         }
-        scheduleStep(Duration.ZERO, this::verifyNextReplica);
+    }
+
+    private void verifyNextRowset() {
+        QueuedRowset next = queue.poll();
+        while (next != null && !next.replica().containsRowset(next.rowset())) {
+            next = queue.poll();
+        }
+        if (next == null) {
+            finishFile();
+            return;
+        }
+        long endNanos = scheduler.getNanoTime()
+                + computeStepDuration(
+                                next.rowset().getSizeBytes(),
+                                disk.getFileTable().getLiveBytes())
+                        .toNanos();
+        verifier.verifyRowset(
+                next.replica(),
+                next.rowset(),
+                () -> scheduleStep(
+                        Duration.ofNanos(Math.max(0, endNanos - scheduler.getNanoTime())), this::verifyNextRowset));
+    }
+
+    private void finishFile() {
+        if (fileNumber != 0
+                && scheduler.getNanoTime() - lastSaveNanos < passInterval.toNanos() / SAVES_PER_PASS_INTERVAL) {
+            startNextFile();
+            return;
+        }
+        lastSaveNanos = scheduler.getNanoTime();
+        var progress = new Progress(fileNumber);
+        continueAfter(disk.getEnvironment().workers().submit(WorkClass.BACKGROUND, () -> {
+            progressFile.writeRecord(progress);
+            return progress;
+        }));
     }
 
     private void scheduleStep(Duration delay, Runnable step) {
         if (!stopped) {
-            timer = storage.getScheduler().schedule(delay, step);
+            timer = scheduler.schedule(delay, step);
         }
     }
 }

@@ -5,32 +5,40 @@ import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.DiskFile;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
-import io.cinder.protocol.replica.FetchVersions;
 import java.io.IOException;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/// Creates, lists and deletes a node's data files. Thread-safe; the methods that declare `IOException` block.
+/// Creates, lists and deletes the data files of one disk. Thread-safe; the methods that declare `IOException` block.
+
 public final class DataDirectory {
     private static final String DIRECTORY = "data";
 
+    final int diskIndex;
+    final Scheduler scheduler;
+    final FileHandleCache handles;
+    final FooterCache footers;
+
     private final Disk disk;
-    private final Scheduler scheduler;
     private final FileConfig config;
-    private final FileHandleCache handles;
-    private final NavigableMap<Long, DataFile> filesByNumber = new ConcurrentSkipListMap<>();
+    private final FileTable fileTable = new FileTable();
+    private final Set<DataFile> unlinkingFiles = ConcurrentHashMap.newKeySet();
     private final AtomicLong nextFileNumber = new AtomicLong(1);
     private final SharedFileAppender sharedFileAppender;
 
-    public DataDirectory(Environment environment, FileConfig config) {
+    public DataDirectory(int diskIndex, Environment environment, FileConfig config, FooterCache footers) {
+        this.diskIndex = diskIndex;
         this.disk = environment.disk();
         this.scheduler = environment.scheduler();
         this.config = config;
+        this.footers = footers;
         this.handles = new FileHandleCache(disk, config.maxOpenFileCount());
         this.sharedFileAppender = new SharedFileAppender(this, config.sharedFileBytes());
     }
@@ -43,33 +51,25 @@ public final class DataDirectory {
     /// Lists the existing files. New files get higher numbers than those, and at least `minNextFileNumber`.
     public void open(long minNextFileNumber) throws IOException {
         disk.createDirectories(DIRECTORY);
-        for (String name : disk.listDirectory(DIRECTORY)) {
-            for (FileKind kind : FileKind.values()) {
-                Long number = Longs.tryParse(name.replace(kind.getExtension(), ""));
-                if (number != null && name.endsWith(kind.getExtension())) {
-                    try (DiskFile file = disk.openFile(formatPath(number, kind))) {
-                        filesByNumber.put(number, describeFile(number, kind, file.getSizeBytes()));
-                    }
+        nextFileNumber.accumulateAndGet(minNextFileNumber, Math::max);
+        for (Map.Entry<Long, FileKind> entry : listFileKinds().entrySet()) {
+            try (DiskFile opened = disk.openFile(formatPath(entry.getKey(), entry.getValue()))) {
+                var file = new DataFile(this, entry.getKey(), entry.getValue(), opened.getSizeBytes());
+                // Recovery repeats this call after an I/O error.
+                if (!fileTable.containsFile(file)) {
+                    fileTable.addFile(file);
                 }
+                nextFileNumber.accumulateAndGet(file.getNumber() + 1, Math::max);
             }
         }
-        nextFileNumber.set(Math.max(minNextFileNumber, filesByNumber.isEmpty() ? 1 : filesByNumber.lastKey() + 1));
     }
 
-    /// Returns a view of all files, by ascending number.
-    public Collection<DataFile> getFiles() {
-        return Collections.unmodifiableCollection(filesByNumber.values());
+    public FileTable getFileTable() {
+        return fileTable;
     }
 
     public long getNextFileNumber() {
         return nextFileNumber.get();
-    }
-
-    /// Returns the segment at `location`, unless its file is missing or too short.
-    public Optional<StoredSegment> findSegment(FetchVersions.SegmentLocation location) {
-        return Optional.ofNullable(filesByNumber.get(location.fileNumber()))
-                .filter(file -> location.fileOffset() + location.sizeBytes() <= file.getSizeBytes())
-                .map(file -> new StoredSegment(file, location.fileOffset(), location.sizeBytes()));
     }
 
     public SegmentFileWriter createWriter() {
@@ -81,26 +81,48 @@ public final class DataDirectory {
         sharedFileAppender.sealFile(file);
     }
 
-    /// Returns a new, empty file with one pin.
-    public DataFile createFile(FileKind kind) throws IOException {
-        DataFile file = describeFile(nextFileNumber.getAndIncrement(), kind, 0);
+    /// Returns a new, empty file, which it has added to `lease`.
+    public DataFile createFile(FileKind kind, FileLease lease) throws IOException {
+        var file = new DataFile(this, nextFileNumber.getAndIncrement(), kind, 0);
         disk.createFile(file.getPath()).close();
-        return registerFile(file);
+        lease.addFile(file);
+        fileTable.addFile(file);
+        return file;
     }
 
-    /// Gives the blocks of `oldFile` to a file with a new number, which it returns with one pin.
-    public DataFile renumberFile(DataFile oldFile) throws IOException {
-        DataFile file = describeFile(nextFileNumber.getAndIncrement(), oldFile.getKind(), oldFile.getSizeBytes());
-        handles.closeFile(oldFile.getPath());
-        disk.renameFile(oldFile.getPath(), file.getPath());
-        filesByNumber.remove(oldFile.getNumber());
-        return registerFile(file);
+    /// Gives the blocks of `oldFile` to a file with a new number, which it adds to `lease`.
+    public DataFile renumberFile(DataFile oldFile, FileLease lease) throws IOException {
+        var file = new DataFile(this, nextFileNumber.getAndIncrement(), oldFile.getKind(), oldFile.getSizeBytes());
+        unlinkFile(oldFile, file.getPath());
+        lease.addFile(file);
+        fileTable.addFile(file);
+        return file;
     }
 
     public void deleteFile(DataFile file) throws IOException {
-        handles.closeFile(file.getPath());
-        disk.delete(file.getPath());
-        filesByNumber.remove(file.getNumber());
+        unlinkFile(file, null);
+    }
+
+    /// See [Disk#getChangeStamp]. It creates the directory again if that has been deleted.
+    public long readChangeStamp() throws IOException {
+        disk.createDirectories(DIRECTORY);
+        return disk.getChangeStamp(DIRECTORY);
+    }
+
+    /// Marks and returns the files that something other than this process has deleted since the previous call.
+    public List<DataFile> detectMissingFiles() throws IOException {
+        List<DataFile> missingFiles = new ArrayList<>(fileTable.getFiles());
+        Set<Long> listedNumbers = listFileKinds().keySet();
+        // In this order, because a file leaves the table before it leaves `unlinkingFiles`.
+        missingFiles.removeIf(file -> listedNumbers.contains(file.getNumber())
+                || file.isMissing()
+                || unlinkingFiles.contains(file)
+                || !fileTable.containsFile(file));
+        for (DataFile file : missingFiles) {
+            file.markMissing();
+            sealSharedFile(file);
+        }
+        return missingFiles;
     }
 
     public void syncDirectory() throws IOException {
@@ -111,17 +133,38 @@ public final class DataDirectory {
         handles.close();
     }
 
-    private DataFile registerFile(DataFile file) {
-        file.pin();
-        filesByNumber.put(file.getNumber(), file);
-        return file;
-    }
-
-    private DataFile describeFile(long number, FileKind kind, long sizeBytes) {
-        return new DataFile(number, kind, formatPath(number, kind), sizeBytes, handles, scheduler);
-    }
-
-    private static String formatPath(long number, FileKind kind) {
+    static String formatPath(long number, FileKind kind) {
         return String.format(Locale.ROOT, "%s/%012d%s", DIRECTORY, number, kind.getExtension());
+    }
+
+    /// Moves `file` to `targetPath`, or deletes it if that is null.
+    private void unlinkFile(DataFile file, @Nullable String targetPath) throws IOException {
+        unlinkingFiles.add(file);
+        try {
+            handles.closeFile(file);
+            if (targetPath == null) {
+                disk.delete(file.getPath());
+            } else {
+                disk.renameFile(file.getPath(), targetPath);
+            }
+            fileTable.removeFile(file);
+        } finally {
+            unlinkingFiles.remove(file);
+        }
+    }
+
+    private Map<Long, FileKind> listFileKinds() throws IOException {
+        Map<Long, FileKind> kindsByNumber = new LinkedHashMap<>();
+        for (String name : disk.listDirectory(DIRECTORY)) {
+            for (FileKind kind : FileKind.values()) {
+                Long number = name.endsWith(kind.getExtension())
+                        ? Longs.tryParse(name.replace(kind.getExtension(), ""))
+                        : null;
+                if (number != null) {
+                    kindsByNumber.put(number, kind);
+                }
+            }
+        }
+        return kindsByNumber;
     }
 }

@@ -3,49 +3,61 @@ package io.cinder.storage.file;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.DiskFile;
-import io.cinder.core.runtime.Scheduler;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// An append-only file that holds segments. Thread-safe; reads, writes and syncs block.
 ///
-/// Two counts keep a file from deletion: the bytes that replicas and pending parts refer to, and the pins of running
-/// readers and writers. A pin is taken only while one of them is above zero, so an unused file stays unused.
+/// It is deleted or recycled once no [LiveList] and no [FileLease] refers to it.
 public final class DataFile {
     /// An fsync of the segment log waits behind everything that the device has queued. This much takes it about 1 ms.
     private static final long MAX_UNSYNCED_BYTES = 1 << 20;
 
+    /// A shared file is emptied below this share of live bytes, which bounds its disk use to 1.5 times its data.
+    private static final double MIN_LIVE_FRACTION = 2.0 / 3;
+
+    private static final long[] NO_TABLET_IDS = {};
+
+    private final DataDirectory directory;
     private final long number;
     private final FileKind kind;
-    private final String path;
-    private final FileHandleCache handles;
-    private final Scheduler scheduler;
     private final AtomicLong sizeBytes;
-    private final AtomicLong liveBytes = new AtomicLong();
-    private final AtomicInteger pinCount = new AtomicInteger();
-    private final AtomicLong unsyncedBytes = new AtomicLong();
+    private final AtomicLong writtenBytes = new AtomicLong();
+    private final AtomicInteger leaseCount = new AtomicInteger();
+    private volatile long syncedBytes;
     private volatile long lastWriteNanos;
     private volatile boolean syncFailed;
+    private volatile boolean missing;
     private volatile byte @Nullable [] cachedContents;
 
-    DataFile(long number, FileKind kind, String path, long sizeBytes, FileHandleCache handles, Scheduler scheduler) {
+    // These belong to the event loop.
+    private long liveBytes;
+    private long[] tabletIds = NO_TABLET_IDS;
+    private int tabletIdCount;
+
+    DataFile(DataDirectory directory, long number, FileKind kind, long sizeBytes) {
+        this.directory = directory;
         this.number = number;
         this.kind = kind;
-        this.path = path;
         this.sizeBytes = new AtomicLong(sizeBytes);
-        this.handles = handles;
-        this.scheduler = scheduler;
-        this.lastWriteNanos = scheduler.getNanoTime();
+        this.lastWriteNanos = directory.scheduler.getNanoTime();
+    }
+
+    public int getDiskIndex() {
+        return directory.diskIndex;
     }
 
     public long getNumber() {
@@ -57,19 +69,28 @@ public final class DataFile {
     }
 
     public String getPath() {
-        return path;
+        return DataDirectory.formatPath(number, kind);
     }
 
     public long getSizeBytes() {
         return sizeBytes.get();
     }
 
+    /// Only the event loop may call this.
     public long getLiveBytes() {
-        return liveBytes.get();
+        return liveBytes;
+    }
+
+    /// Returns the tablets that have or had a live segment in this file. Only the event loop may call this.
+    public List<TabletId> listTabletIds() {
+        return Arrays.stream(tabletIds, 0, tabletIdCount)
+                .distinct()
+                .mapToObj(TabletId::new)
+                .toList();
     }
 
     public Duration getTimeSinceLastWrite() {
-        return Duration.ofNanos(scheduler.getNanoTime() - lastWriteNanos);
+        return Duration.ofNanos(directory.scheduler.getNanoTime() - lastWriteNanos);
     }
 
     public boolean hasSyncFailed() {
@@ -78,19 +99,55 @@ public final class DataFile {
 
     /// Only the event loop may call this, because it alone changes the live bytes.
     public boolean isUnused() {
-        return liveBytes.get() == 0 && pinCount.get() == 0;
+        return liveBytes == 0 && leaseCount.get() == 0;
     }
 
-    void addLiveBytes(long deltaBytes) {
-        checkState(liveBytes.addAndGet(deltaBytes) >= 0, "Negative liveBytes for path=%s", path);
+    /// Returns whether the live segments should move to another file. Only the event loop may call this.
+    public boolean isReclaimable() {
+        return kind == FileKind.LOG || liveBytes < MIN_LIVE_FRACTION * getSizeBytes();
     }
 
-    public void pin() {
-        pinCount.incrementAndGet();
+    /// Returns whether something other than this process has deleted the file.
+    public boolean isMissing() {
+        return missing;
     }
 
-    public void unpin() {
-        checkState(pinCount.decrementAndGet() >= 0, "Negative pinCount for path=%s", path);
+    void markMissing() {
+        missing = true;
+    }
+
+    /// Without a lease, nothing writes to the file, so only a removed segment can make it active again.
+    boolean isActive() {
+        return leaseCount.get() > 0 || liveBytes == 0 || isReclaimable() || syncedBytes < writtenBytes.get();
+    }
+
+    FooterCache getFooterCache() {
+        return directory.footers;
+    }
+
+    void addLiveSegment(TabletId tabletId, StoredSegment segment) {
+        if (tabletIdCount == 0 || tabletIds[tabletIdCount - 1] != tabletId.value()) {
+            tabletIds = Longs.ensureCapacity(tabletIds, tabletIdCount + 1, tabletIdCount / 2);
+            tabletIds[tabletIdCount++] = tabletId.value();
+        }
+        addLiveBytes(tabletId, segment.getSizeBytes());
+    }
+
+    void removeLiveSegment(TabletId tabletId, StoredSegment segment) {
+        addLiveBytes(tabletId, -segment.getSizeBytes());
+        if (segment.cachedSegment != null) {
+            directory.footers.removeSegment(segment);
+        }
+    }
+
+    void addLeaseCount(int delta) {
+        checkState(leaseCount.addAndGet(delta) >= 0, "Negative leaseCount for fileNumber=%s", number);
+    }
+
+    private void addLiveBytes(TabletId tabletId, long deltaBytes) {
+        liveBytes += deltaBytes;
+        checkState(liveBytes >= 0, "Negative liveBytes for fileNumber=%s", number);
+        directory.getFileTable().recordChange(this, tabletId, deltaBytes);
     }
 
     /// Serves reads from `contents`, in which the writer keeps each segment equal to that in the file.
@@ -115,12 +172,12 @@ public final class DataFile {
         }
         ByteBuffer target = ByteBuffer.allocate(length);
         try {
-            handles.accessFile(path, file -> file.readFully(offset, target));
+            directory.handles.accessFile(this, file -> file.readFully(offset, target));
         } catch (IOException failure) {
-            boolean missing = failure instanceof EOFException || failure instanceof NoSuchFileException;
+            boolean isAbsent = failure instanceof EOFException || failure instanceof NoSuchFileException;
             throw new CinderException(
-                    missing ? ErrorCode.CORRUPT_DATA : ErrorCode.DISK_FAILURE,
-                    "Cannot read length=%d at offset=%d of path=%s: %s".formatted(length, offset, path, failure),
+                    isAbsent ? ErrorCode.CORRUPT_DATA : ErrorCode.DISK_FAILURE,
+                    "Cannot read length=%d at offset=%d of path=%s: %s".formatted(length, offset, getPath(), failure),
                     failure);
         }
         return target.clear();
@@ -128,19 +185,20 @@ public final class DataFile {
 
     /// Writes all of `source`. It first syncs earlier writes if they are large, so that they reach the disk gradually.
     public void writeRange(long offset, ByteBuffer source) throws IOException {
-        if (unsyncedBytes.get() >= MAX_UNSYNCED_BYTES) {
+        if (writtenBytes.get() - syncedBytes >= MAX_UNSYNCED_BYTES) {
             sync();
         }
         int length = source.remaining();
-        handles.accessFile(path, file -> file.writeFully(offset, source));
-        sizeBytes.accumulateAndGet(offset + length, Math::max);
-        lastWriteNanos = scheduler.getNanoTime();
-        unsyncedBytes.addAndGet(length);
+        directory.handles.accessFile(this, file -> file.writeFully(offset, source));
+        long previousSizeBytes = sizeBytes.getAndAccumulate(offset + length, Math::max);
+        directory.getFileTable().addFileBytes(Math.max(0, offset + length - previousSizeBytes));
+        lastWriteNanos = directory.scheduler.getNanoTime();
+        writtenBytes.addAndGet(length);
     }
 
     /// Makes the next [#sync] reach the disk, as it must for the writes of a killed process.
     public void markUnsynced() {
-        unsyncedBytes.incrementAndGet();
+        writtenBytes.incrementAndGet();
     }
 
     /// Makes all completed writes durable.
@@ -148,11 +206,13 @@ public final class DataFile {
     /// A failure is permanent, because the kernel may drop the unwritten pages and report success the next time.
     public synchronized void sync() throws IOException {
         if (syncFailed) {
-            throw new IOException("An earlier sync of path=%s failed".formatted(path));
+            throw new IOException("An earlier sync of path=%s failed".formatted(getPath()));
         }
-        if (unsyncedBytes.getAndSet(0) > 0) {
+        long coveredBytes = writtenBytes.get();
+        if (syncedBytes < coveredBytes) {
             try {
-                handles.accessFile(path, DiskFile::sync);
+                directory.handles.accessFile(this, DiskFile::sync);
+                syncedBytes = coveredBytes;
             } catch (IOException failure) {
                 syncFailed = true;
                 throw failure;

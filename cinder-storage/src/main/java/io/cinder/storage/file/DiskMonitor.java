@@ -3,16 +3,15 @@ package io.cinder.storage.file;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPolicy;
-import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Tracks free space against the watermarks, and reports disk failures. It belongs to the event loop.
+/// Tracks the free space of one disk against the watermarks, and reports its errors. It belongs to the event loop.
 ///
 /// Loads stop at the reserve and repair stops at half of it. Compaction, reclamation and checkpoints, which free
 /// space, may use the rest.
@@ -27,13 +26,17 @@ public final class DiskMonitor {
     private static final long FAILURE_LOG_INTERVAL_NANOS =
             Duration.ofSeconds(10).toNanos();
 
+    private final String diskName;
     private final Environment environment;
     private Space space = new Space(0, 0);
     private boolean measuring;
+
     private long failureCount;
+    private long missingFileCount;
     private long lastFailureLogNanos;
 
-    public DiskMonitor(Environment environment) {
+    public DiskMonitor(String diskName, Environment environment) {
+        this.diskName = diskName;
         this.environment = environment;
     }
 
@@ -47,6 +50,15 @@ public final class DiskMonitor {
 
     public long getFailureCount() {
         return failureCount;
+    }
+
+    public long getMissingFileCount() {
+        return missingFileCount;
+    }
+
+    public void recordMissingFiles(int fileCount) {
+        missingFileCount += fileCount;
+        failureCount++;
     }
 
     public boolean hasSpaceForLoads() {
@@ -67,27 +79,30 @@ public final class DiskMonitor {
     }
 
     public String describeSpace() {
-        return "usableBytes=%d, reserveBytes=%d, capacityBytes=%d"
-                .formatted(space.usableBytes(), getReserveBytes(), space.capacityBytes());
+        return "disk=%s, usableBytes=%d, reserveBytes=%d, capacityBytes=%d"
+                .formatted(diskName, space.usableBytes(), getReserveBytes(), space.capacityBytes());
     }
 
-    /// Measures the free space in a worker.
-    public CompletableFuture<Void> measureSpace() {
-        Disk disk = environment.disk();
-        return environment
-                .workers()
-                .submit(WorkClass.LOG_IO, () -> new Space(disk.getUsableBytes(), disk.getCapacityBytes()))
-                .thenAccept(this::updateSpace);
+    /// Measures the space. It blocks, so it belongs in a worker.
+    public Space measureSpace() throws IOException {
+        return new Space(environment.disk().getUsableBytes(), environment.disk().getCapacityBytes());
     }
 
     /// Starts a measurement, unless one is running.
     public void refreshSpace() {
         if (!measuring) {
             measuring = true;
-            Futures.addCallback(measureSpace(), environment.scheduler(), _ -> measuring = false, failure -> {
-                measuring = false;
-                reportFailure("measure the free space", failure);
-            });
+            Futures.addCallback(
+                    environment
+                            .workers()
+                            .submit(WorkClass.LOG_IO, this::measureSpace)
+                            .thenAccept(this::updateSpace),
+                    environment.scheduler(),
+                    _ -> measuring = false,
+                    failure -> {
+                        measuring = false;
+                        reportFailure("measure the free space", failure);
+                    });
         }
     }
 
@@ -100,7 +115,8 @@ public final class DiskMonitor {
         }
     }
 
-    private void updateSpace(Space measured) {
+    public void updateSpace(Space measured) {
+
         boolean hadSpace = hasSpaceForLoads();
         space = measured;
         if (hadSpace != hasSpaceForLoads()) {
@@ -112,5 +128,5 @@ public final class DiskMonitor {
         return Math.min(MAX_RESERVE_BYTES, space.capacityBytes() / 100 * RESERVE_PERCENT);
     }
 
-    private record Space(long usableBytes, long capacityBytes) {}
+    public record Space(long usableBytes, long capacityBytes) {}
 }

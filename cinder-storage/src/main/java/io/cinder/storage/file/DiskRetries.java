@@ -20,7 +20,8 @@ public final class DiskRetries {
 
     private DiskRetries() {}
 
-    /// Runs the idempotent `task` in a worker, and repeats it after each I/O error. Any other failure is final.
+    /// Runs the idempotent `task` in a worker, and repeats it after each I/O error. Any other failure is final,
+    /// and cancelling the result ends the attempts.
     public static <T> CompletableFuture<T> submitTask(Environment environment, String operation, Callable<T> task) {
         var result = new CompletableFuture<T>();
         attemptTask(environment, operation, task, result);
@@ -32,7 +33,7 @@ public final class DiskRetries {
         Scheduler scheduler = environment.scheduler();
         Futures.addCallback(
                 environment.workers().submit(WorkClass.BACKGROUND, task), scheduler, result::complete, failure -> {
-                    if (failure.getCause() instanceof IOException cause) {
+                    if (failure.getCause() instanceof IOException cause && !result.isDone()) {
                         LOG.error("Cannot {}, and will try again: {}", operation, cause.toString());
                         scheduler.schedule(RETRY_DELAY, () -> attemptTask(environment, operation, task, result));
                     } else {

@@ -33,4 +33,18 @@ public record FileConfig(
             256,
             // Longer than compaction takes to consume a hot tablet's segments, so those are never copied.
             Duration.ofSeconds(4));
+
+    /// Returns the limits of each of `diskCount` disks.
+    public FileConfig divideLimits(int diskCount) {
+        long diskCacheBytes = logCacheBytes / diskCount;
+        // The file that a log appends to is in memory, whatever the size of the cache.
+        int diskLogFileBytes = diskCount == 1 ? logFileBytes : (int) Math.min(logFileBytes, diskCacheBytes);
+        return new FileConfig(
+                diskLogFileBytes,
+                diskCacheBytes,
+                sharedFileBytes,
+                maxSharedSegmentBytes,
+                Math.ceilDiv(maxOpenFileCount, diskCount),
+                reclaimDelay);
+    }
 }

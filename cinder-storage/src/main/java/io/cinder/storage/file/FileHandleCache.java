@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class FileHandleCache {
     private final Disk disk;
     private final int maxOpenFileCount;
-    private final LinkedHashMap<String, Handle> handlesByPath = new LinkedHashMap<>();
+    private final LinkedHashMap<DataFile, Handle> handles = new LinkedHashMap<>();
     private boolean closed;
 
     FileHandleCache(Disk disk, int maxOpenFileCount) {
@@ -19,8 +19,8 @@ final class FileHandleCache {
     }
 
     /// Runs `operation` with a handle that stays open meanwhile.
-    void accessFile(String path, FileOperation operation) throws IOException {
-        Handle handle = acquireHandle(path);
+    void accessFile(DataFile file, FileOperation operation) throws IOException {
+        Handle handle = acquireHandle(file);
         try {
             operation.run(handle.file());
         } finally {
@@ -28,8 +28,8 @@ final class FileHandleCache {
         }
     }
 
-    synchronized void closeFile(String path) throws IOException {
-        Handle handle = handlesByPath.remove(path);
+    synchronized void closeFile(DataFile file) throws IOException {
+        Handle handle = handles.remove(file);
         if (handle != null) {
             handle.release();
         }
@@ -40,23 +40,23 @@ final class FileHandleCache {
         evictHandles(0);
     }
 
-    private synchronized Handle acquireHandle(String path) throws IOException {
+    private synchronized Handle acquireHandle(DataFile file) throws IOException {
         if (closed) {
-            throw new IOException("Cannot open path=%s: storage has stopped".formatted(path));
+            throw new IOException("Cannot open path=%s: storage has stopped".formatted(file.getPath()));
         }
-        Handle handle = handlesByPath.get(path);
+        Handle handle = handles.get(file);
         if (handle == null) {
             evictHandles(maxOpenFileCount - 1);
-            handle = new Handle(disk.openFile(path), new AtomicInteger(1));
+            handle = new Handle(disk.openFile(file.getPath()), new AtomicInteger(1));
         }
-        handlesByPath.putLast(path, handle);
+        handles.putLast(file, handle);
         handle.referenceCount().incrementAndGet();
         return handle;
     }
 
     private void evictHandles(int remainingCount) throws IOException {
-        while (handlesByPath.size() > remainingCount) {
-            handlesByPath.pollFirstEntry().getValue().release();
+        while (handles.size() > remainingCount) {
+            handles.pollFirstEntry().getValue().release();
         }
     }
 

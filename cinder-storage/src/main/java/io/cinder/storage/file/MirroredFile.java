@@ -66,6 +66,11 @@ public final class MirroredFile<T> {
         return Optional.of(codec.decode(newest.recordBytes()));
     }
 
+    /// Returns whether a copy has been deleted. The next write creates it again.
+    public boolean hasMissingCopy() throws IOException {
+        return !disk.exists(paths.getFirst()) || !disk.exists(paths.getLast());
+    }
+
     /// Keeps the copies, of which none is intact, from being overwritten. An operator may be able to repair one.
     public void renameDamagedCopies() throws IOException {
         for (String path : paths) {
@@ -96,7 +101,11 @@ public final class MirroredFile<T> {
     }
 
     private void writeCopy(String path, ByteBuffer contents) throws IOException {
-        try (DiskFile file = disk.exists(path) ? disk.openFile(path) : disk.createFile(path)) {
+        boolean exists = disk.exists(path);
+        if (!exists) {
+            durablePaths.remove(path);
+        }
+        try (DiskFile file = exists ? disk.openFile(path) : disk.createFile(path)) {
             file.writeFully(0, contents);
             file.sync();
         }

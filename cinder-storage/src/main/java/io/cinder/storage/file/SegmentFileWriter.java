@@ -3,13 +3,11 @@ package io.cinder.storage.file;
 import io.cinder.storage.segment.SegmentOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Writes a sequence of segments: small ones to the shared file, and each large one to a file of its own.
 ///
-/// One thread at a time may use it. Writes block, and [#close] does not. The segments stay pinned until then, so
+/// One thread at a time may use it. Writes block, and [#close] does not. The segments stay leased until then, so
 /// the caller first installs them; any that it has not installed are reclaimed. The next checkpoint makes them durable.
 public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     private static final int COPY_BUFFER_BYTES = 256 << 10;
@@ -17,7 +15,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     private final DataDirectory directory;
     private final SharedFileAppender sharedFileAppender;
     private final int maxSharedSegmentBytes;
-    private final List<DataFile> pinnedFiles = new ArrayList<>();
+    private final FileLease lease = new FileLease();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DataFile dedicatedFile;
 
@@ -77,28 +75,25 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     /// Writes the bytes of `source` as one segment.
     public StoredSegment copySegment(StoredSegment source) throws IOException {
         long offset = 0;
-        for (; source.sizeBytes() - offset > COPY_BUFFER_BYTES; offset += COPY_BUFFER_BYTES) {
+        for (; source.getSizeBytes() - offset > COPY_BUFFER_BYTES; offset += COPY_BUFFER_BYTES) {
             write(source.readRange(offset, COPY_BUFFER_BYTES));
         }
-        return finishSegment(source.readRange(offset, (int) (source.sizeBytes() - offset)));
+        return finishSegment(source.readRange(offset, (int) (source.getSizeBytes() - offset)));
     }
 
     @Override
     public void close() {
-        pinnedFiles.forEach(DataFile::unpin);
-        pinnedFiles.clear();
+        lease.close();
     }
 
     private StoredSegment appendToSharedFile(ByteBuffer bytes) throws IOException {
-        StoredSegment segment = sharedFileAppender.allocateSegment(bytes.remaining());
-        pinnedFiles.add(segment.file());
-        segment.file().writeRange(segment.fileOffset(), bytes);
+        StoredSegment segment = sharedFileAppender.allocateSegment(bytes.remaining(), lease);
+        segment.getFile().writeRange(segment.getFileOffset(), bytes);
         return segment;
     }
 
     private DataFile moveToDedicatedFile() throws IOException {
-        dedicatedFile = directory.createFile(FileKind.SEGMENTS);
-        pinnedFiles.add(dedicatedFile);
+        dedicatedFile = directory.createFile(FileKind.SEGMENTS, lease);
         dedicatedFile.writeRange(0, buffer.flip());
         buffer.clear();
         return dedicatedFile;

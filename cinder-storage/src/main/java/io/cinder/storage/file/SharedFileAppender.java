@@ -11,6 +11,7 @@ final class SharedFileAppender {
     private final long maxFileBytes;
     private final Object creationLock = new Object();
     private @Nullable DataFile currentFile;
+    private FileLease currentLease = new FileLease();
     private long nextOffset;
 
     SharedFileAppender(DataDirectory directory, long maxFileBytes) {
@@ -18,13 +19,14 @@ final class SharedFileAppender {
         this.maxFileBytes = maxFileBytes;
     }
 
-    /// Reserves a range for the caller to write, and returns it with one pin.
-    StoredSegment allocateSegment(int sizeBytes) throws IOException {
+    /// Reserves a range for the caller to write, and adds its file to `lease`.
+    StoredSegment allocateSegment(int sizeBytes, FileLease lease) throws IOException {
         synchronized (creationLock) {
-            StoredSegment segment = allocateInCurrentFile(sizeBytes);
+            StoredSegment segment = allocateInCurrentFile(sizeBytes, lease);
             while (segment == null) {
-                startFile(directory.createFile(FileKind.SEGMENTS));
-                segment = allocateInCurrentFile(sizeBytes);
+                var fileLease = new FileLease();
+                startFile(directory.createFile(FileKind.SEGMENTS, fileLease), fileLease);
+                segment = allocateInCurrentFile(sizeBytes, lease);
             }
             return segment;
         }
@@ -33,24 +35,25 @@ final class SharedFileAppender {
     synchronized void sealFile(DataFile file) {
         if (file == currentFile) {
             currentFile = null;
-            file.unpin();
+            currentLease.close();
         }
     }
 
-    private synchronized void startFile(DataFile file) {
+    private synchronized void startFile(DataFile file, FileLease lease) {
+        currentLease = lease;
         currentFile = file;
         nextOffset = 0;
     }
 
-    private synchronized @Nullable StoredSegment allocateInCurrentFile(int sizeBytes) {
+    private synchronized @Nullable StoredSegment allocateInCurrentFile(int sizeBytes, FileLease lease) {
         if (currentFile == null) {
             return null;
         }
         var segment = new StoredSegment(currentFile, nextOffset, sizeBytes);
-        segment.pin();
+        lease.addFile(currentFile);
         nextOffset += sizeBytes;
         if (nextOffset >= maxFileBytes) {
-            sealFile(segment.file());
+            sealFile(segment.getFile());
         }
         return segment;
     }

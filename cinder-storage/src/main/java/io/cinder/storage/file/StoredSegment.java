@@ -2,13 +2,37 @@ package io.cinder.storage.file;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/// The range of a data file that holds one segment.
-public record StoredSegment(DataFile file, long fileOffset, long sizeBytes) implements SegmentSource {
+/// The range of a data file that holds one segment. Thread-safe.
+public final class StoredSegment implements SegmentSource {
+    private final DataFile file;
+    private final long fileOffset;
+    private final long sizeBytes;
+
+    /// Only the [FooterCache] writes this.
+    volatile @Nullable Segment cachedSegment;
+
+    volatile boolean recentlyUsed;
+
+    public StoredSegment(DataFile file, long fileOffset, long sizeBytes) {
+        this.file = file;
+        this.fileOffset = fileOffset;
+        this.sizeBytes = sizeBytes;
+    }
+
+    public DataFile getFile() {
+        return file;
+    }
+
+    public long getFileOffset() {
+        return fileOffset;
+    }
+
     @Override
     public long getSizeBytes() {
         return sizeBytes;
@@ -37,26 +61,15 @@ public record StoredSegment(DataFile file, long fileOffset, long sizeBytes) impl
         return bytes;
     }
 
-    public FetchVersions.SegmentLocation getLocation() {
-        return new FetchVersions.SegmentLocation(file.getNumber(), fileOffset, sizeBytes);
-    }
-
-    /// Records that a replica or a pending part now refers to this segment. Only the event loop may call this.
-    public void markLive() {
-        file.addLiveBytes(sizeBytes);
-    }
-
-    /// Reverses [#markLive].
-    public void markDead() {
-        file.addLiveBytes(-sizeBytes);
-    }
-
-    /// Keeps this segment readable until [#unpin].
-    public void pin() {
-        file.pin();
-    }
-
-    public void unpin() {
-        file.unpin();
+    /// Returns the cached segment, or else caches the result of `open`, which may block.
+    public Segment openCached(Function<StoredSegment, Segment> open) {
+        Segment cached = cachedSegment;
+        if (cached == null) {
+            return file.getFooterCache().addSegment(this, open.apply(this));
+        }
+        if (!recentlyUsed) {
+            recentlyUsed = true;
+        }
+        return cached;
     }
 }

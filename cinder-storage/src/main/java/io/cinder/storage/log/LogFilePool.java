@@ -8,6 +8,7 @@ import io.cinder.storage.file.DataDirectory;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.file.FileConfig;
 import io.cinder.storage.file.FileKind;
+import io.cinder.storage.file.FileLease;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -24,9 +25,11 @@ final class LogFilePool {
     private final Environment environment;
     private final DataDirectory directory;
     private final FileConfig config;
-    private final Deque<DataFile> recycledFiles = new ArrayDeque<>();
+    private final Deque<RecycledFile> recycledFiles = new ArrayDeque<>();
     private @Nullable CompletableFuture<LogFile> nextFile;
     private long lastTakeNanos;
+
+    private record RecycledFile(DataFile file, FileLease lease) {}
 
     LogFilePool(Environment environment, DataDirectory directory, FileConfig config) {
         this.environment = environment;
@@ -47,7 +50,7 @@ final class LogFilePool {
 
     void prepareNextFile() {
         if (nextFile == null || nextFile.isCompletedExceptionally()) {
-            DataFile recycled = recycledFiles.pollLast();
+            RecycledFile recycled = recycledFiles.pollLast();
             long salt = environment.random().nextLong();
             nextFile = environment.workers().submit(WorkClass.LOG_IO, () -> initializeFile(recycled, salt));
         }
@@ -58,20 +61,26 @@ final class LogFilePool {
         if ((long) recycledFiles.size() * config.logFileBytes() >= config.logCacheBytes()
                 || file.getSizeBytes() != config.logFileBytes()
                 || file.hasSyncFailed()
+                || file.isMissing()
                 || isIdle()) {
             return false;
         }
-        file.pin();
-        recycledFiles.add(file);
+        var lease = new FileLease();
+        lease.addFile(file);
+        recycledFiles.add(new RecycledFile(file, lease));
         return true;
     }
 
     /// Lets the recycled files be deleted once loads have stopped.
     void releaseIdleFiles() {
         if (isIdle()) {
-            recycledFiles.forEach(DataFile::unpin);
-            recycledFiles.clear();
+            releaseRecycledFiles();
         }
+    }
+
+    void releaseRecycledFiles() {
+        recycledFiles.forEach(recycled -> recycled.lease().close());
+        recycledFiles.clear();
     }
 
     private boolean isIdle() {
@@ -79,20 +88,21 @@ final class LogFilePool {
                 > 2 * config.reclaimDelay().toNanos();
     }
 
-    private LogFile initializeFile(@Nullable DataFile recycled, long salt) throws IOException {
-        DataFile file = recycled != null ? recycled : directory.createFile(FileKind.LOG);
+    private LogFile initializeFile(@Nullable RecycledFile recycled, long salt) throws IOException {
+        FileLease lease = recycled != null ? recycled.lease() : new FileLease();
+        DataFile file = recycled != null ? recycled.file() : directory.createFile(FileKind.LOG, lease);
         try {
             fillWithZeros(file);
             // The new salt is durable before the new number, so recovery never replays the old records.
             file.writeRange(0, LogFormat.encodeHeader(salt));
             file.sync();
             if (recycled != null) {
-                file = directory.renumberFile(recycled);
+                file = directory.renumberFile(file, lease);
             }
             directory.syncDirectory();
-            return new LogFile(file, salt);
+            return new LogFile(file, salt, lease);
         } catch (IOException failure) {
-            file.unpin();
+            lease.close();
             throw failure;
         }
     }

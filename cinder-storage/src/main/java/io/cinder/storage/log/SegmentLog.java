@@ -3,6 +3,7 @@ package io.cinder.storage.log;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
@@ -36,7 +37,7 @@ public final class SegmentLog {
     private final DataDirectory directory;
     private final DiskMonitor diskMonitor;
     private final FileConfig config;
-    private final Consumer<LoggedSegment> onDurable;
+
     private final LogFilePool pool;
     private final SyncPacer pacer;
     private final Deque<Append> queue = new ArrayDeque<>();
@@ -50,26 +51,25 @@ public final class SegmentLog {
     /// A full queue means that the disk has stalled, and other replicas should serve.
     private final MemoryReservation queueMemory;
 
+    private Consumer<LoggedSegment> onDurable = _ -> {};
     private boolean writing;
     private int writingCount;
     private @Nullable Cancellable writeTimer;
     private @Nullable ActiveFile activeFile;
     private LogPosition position = LogPosition.atStartOf(0);
 
-    /// @param onDurable receives each segment once it is durable, before its append completes
     public SegmentLog(
             Environment environment,
             DataDirectory directory,
             DiskMonitor diskMonitor,
             FileConfig config,
-            Consumer<LoggedSegment> onDurable) {
+            MemoryPool queuePool) {
         this.environment = environment;
         this.directory = directory;
         this.diskMonitor = diskMonitor;
         this.config = config;
-        this.onDurable = onDurable;
         this.cacheMemory = environment.memory().getPool(MemoryShare.LOG_CACHE).openReservation("cached log files");
-        this.queueMemory = environment.memory().getPool(MemoryShare.LOG_QUEUE).openReservation("queued appends");
+        this.queueMemory = queuePool.openReservation("queued appends");
         this.pacer = new SyncPacer(environment.scheduler());
         this.pool = new LogFilePool(environment, directory, config);
     }
@@ -77,7 +77,7 @@ public final class SegmentLog {
     /// Returns the segments that were logged from `start` on, after making them durable. It blocks.
     public static List<LoggedSegment> recoverSegments(DataDirectory directory, LogPosition start) throws IOException {
         List<LoggedSegment> segments = new ArrayList<>();
-        for (DataFile file : directory.getFiles()) {
+        for (DataFile file : directory.getFileTable().getFiles()) {
             if (file.getKind() == FileKind.LOG && file.getNumber() >= start.fileNumber()) {
                 file.markUnsynced();
                 file.sync();
@@ -89,7 +89,10 @@ public final class SegmentLog {
     }
 
     /// Continues after all existing files, whose segments the caller has recovered.
-    public void start() {
+    ///
+    /// @param onDurable receives each segment once it is durable, before its append completes
+    public void start(Consumer<LoggedSegment> onDurable) {
+        this.onDurable = onDurable;
         position = LogPosition.atStartOf(directory.getNextFileNumber());
         pool.prepareNextFile();
     }
@@ -155,7 +158,13 @@ public final class SegmentLog {
         }
         writing = true;
         ActiveFile target = activeFile;
-        if (target == null || queue.getFirst().sizeBytes() > target.contents().remaining()) {
+        boolean isMissing = target != null && target.logFile().file().isMissing();
+        if (isMissing) {
+            pool.releaseRecycledFiles();
+        }
+        if (target == null
+                || isMissing
+                || queue.getFirst().sizeBytes() > target.contents().remaining()) {
             sealActiveFile();
             Futures.addCallback(
                     pool.takeFile(),
@@ -238,7 +247,7 @@ public final class SegmentLog {
 
     private void sealActiveFile() {
         if (activeFile != null) {
-            activeFile.logFile().file().unpin();
+            activeFile.logFile().lease().close();
             activeFile = null;
         }
     }

@@ -7,8 +7,8 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.storage.StorageStatistics;
 import io.cinder.storage.checkpoint.DurableState;
-import io.cinder.storage.file.DiskMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class HeartbeatSender {
     private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeContext context;
-    private final DiskMonitor diskMonitor;
+
     private final Consumer<CinderException> onFenced;
     private long sequenceNumber;
     /// The heartbeat whose gaps the leader is known to have, or 0.
@@ -37,14 +37,14 @@ public final class HeartbeatSender {
     private boolean refreshingMetadata;
 
     /// @param onFenced is called if a later incarnation of this node has registered
-    public HeartbeatSender(NodeContext context, DiskMonitor diskMonitor, Consumer<CinderException> onFenced) {
+    public HeartbeatSender(NodeContext context, Consumer<CinderException> onFenced) {
         this.context = context;
-        this.diskMonitor = diskMonitor;
+
         this.onFenced = onFenced;
     }
 
     /// Sends a heartbeat, unless the previous one is unanswered.
-    public void sendHeartbeat(long appliedIndex, DurableState durable, int maxSegmentCount) {
+    public void sendHeartbeat(long appliedIndex, DurableState durable, StorageStatistics statistics) {
         if (sending) {
             return;
         }
@@ -54,9 +54,9 @@ public final class HeartbeatSender {
                 ++sequenceNumber,
                 appliedIndex,
                 durable.logIndex(),
-                maxSegmentCount,
-                diskMonitor.getUsableBytes(),
-                diskMonitor.getCapacityBytes(),
+                statistics.maxSegmentCount(),
+                statistics.usableBytes(),
+                statistics.capacityBytes(),
                 createGapReport(durable.gaps()),
                 FeatureLevel.SUPPORTED);
         Futures.addCallback(

@@ -4,9 +4,10 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.publish.ResolvePendingParts;
 import io.cinder.protocol.replica.PartId;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.PendingPart;
+import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,8 @@ public final class PendingPartCleaner {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeContext context;
-    private final LocalStorage storage;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
     private final Duration checkInterval;
     private final Deque<PartId> unresolvedParts = new ArrayDeque<>();
     private final Map<PartId, Closure> closedParts = new LinkedHashMap<>();
@@ -34,11 +36,13 @@ public final class PendingPartCleaner {
     private boolean resolving;
 
     /// @param checkInterval the age at which a part is first asked about, and the time between further requests
-    public PendingPartCleaner(NodeContext context, LocalStorage storage, Duration checkInterval) {
+    public PendingPartCleaner(
+            NodeContext context, ReplicaStore replicas, PendingStore pending, Duration checkInterval) {
         this.context = context;
-        this.storage = storage;
+        this.replicas = replicas;
+        this.pending = pending;
         this.checkInterval = checkInterval;
-        this.lastScanNanos = storage.getScheduler().getNanoTime();
+        this.lastScanNanos = context.environment().scheduler().getNanoTime();
     }
 
     /// Deletes the parts that are released at `appliedIndex`, and asks about further old ones.
@@ -49,7 +53,7 @@ public final class PendingPartCleaner {
                 .toList();
         for (PartId part : releasedParts) {
             closedParts.remove(part);
-            storage.pending().removePart(part);
+            pending.releasePart(part);
         }
         if (!resolving) {
             findOldParts();
@@ -58,7 +62,7 @@ public final class PendingPartCleaner {
     }
 
     private boolean isReleased(PartId part, Closure closure, long appliedIndex) {
-        Replica replica = storage.replicas().findReplica(part.tabletId());
+        Replica replica = replicas.findReplica(part.tabletId());
         // Before the log index of the answer, an unknown tablet may be one whose assignment has not arrived yet.
         return replica == null
                 ? appliedIndex >= closure.logIndex()
@@ -66,12 +70,12 @@ public final class PendingPartCleaner {
     }
 
     private void findOldParts() {
-        long nowNanos = storage.getScheduler().getNanoTime();
+        long nowNanos = context.environment().scheduler().getNanoTime();
         if (!unresolvedParts.isEmpty() || nowNanos - lastScanNanos < checkInterval.toNanos()) {
             return;
         }
         lastScanNanos = nowNanos;
-        storage.pending().getParts().stream()
+        pending.getParts().stream()
                 .takeWhile(part -> nowNanos - part.getCreationNanos() >= checkInterval.toNanos())
                 .map(PendingPart::getId)
                 .filter(part -> !closedParts.containsKey(part))
@@ -91,7 +95,8 @@ public final class PendingPartCleaner {
                 .call(new ResolvePendingParts(parts), REQUEST_TIMEOUT)
                 .thenCompose(this::recordClosedParts);
         // After a failure, the next scan finds the same parts.
-        Futures.addCallback(resolution, storage.getScheduler(), _ -> resolving = false, _ -> resolving = false);
+        Futures.addCallback(
+                resolution, context.environment().scheduler(), _ -> resolving = false, _ -> resolving = false);
     }
 
     private CompletableFuture<Void> recordClosedParts(ResolvePendingParts.Response response) {

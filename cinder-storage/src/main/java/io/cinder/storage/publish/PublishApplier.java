@@ -7,7 +7,6 @@ import io.cinder.core.id.TabletId;
 import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReplicaAssignment;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
@@ -18,13 +17,15 @@ import java.util.stream.Collectors;
 /// Applies publish events and assignments to the node's stores, on the event loop. Every step is idempotent.
 final class PublishApplier implements PublishSubscriber.Applier {
     private final NodeId nodeId;
+    private final int epoch;
     private final ReplicaStore replicas;
     private final PendingStore pending;
 
-    PublishApplier(NodeId nodeId, LocalStorage storage) {
+    PublishApplier(NodeId nodeId, int epoch, ReplicaStore replicas, PendingStore pending) {
         this.nodeId = nodeId;
-        this.replicas = storage.replicas();
-        this.pending = storage.pending();
+        this.epoch = epoch;
+        this.replicas = replicas;
+        this.pending = pending;
     }
 
     @Override
@@ -71,7 +72,8 @@ final class PublishApplier implements PublishSubscriber.Applier {
         replicas.removeReplicas(listTabletIds().stream()
                 .filter(tabletId -> !assignedTabletIds.contains(tabletId))
                 .toList());
-        response.sharedVersions().forEach(replicas::discardVersionsAfter);
+        response.sharedVersions()
+                .forEach((tabletId, version) -> replicas.discardVersionsAfter(tabletId, version, epoch));
         response.tables().forEach(replicas::updateTable);
         response.assignments().forEach(assignment -> replicas.assignReplica(assignment, nodeId));
         response.retainedCommits().forEach(this::applyEvent);

@@ -17,7 +17,8 @@ import io.cinder.protocol.publish.ReadNodeAssignments;
 import io.cinder.protocol.publish.ReportReplicas;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,10 +88,10 @@ public final class PublishSubscriber {
         void applyEvent(PublishEvent event);
     }
 
-    public PublishSubscriber(NodeContext context, LocalStorage storage) {
+    public PublishSubscriber(NodeContext context, ReplicaStore replicas, PendingStore pending) {
         this(
                 context,
-                new PublishApplier(context.incarnation().nodeId(), storage),
+                new PublishApplier(context.incarnation().nodeId(), context.clusterEpoch(), replicas, pending),
                 () -> context.metadata().getCachedNodes().size());
     }
 

@@ -2,10 +2,11 @@ package io.cinder.storage.repair;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.HedgedAttempts;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.FetchVersions;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ final class HedgedImport {
     /// Longer, because a second copy adds to the traffic that may have delayed the first.
     private static final Duration BACKGROUND_HEDGE_DELAY = Duration.ofMillis(500);
 
-    private final LocalStorage storage;
+    private final ReplicaStore replicas;
     private final PeerClient peers;
     private final Replica replica;
     private final FetchVersions request;
@@ -32,12 +33,13 @@ final class HedgedImport {
     private final HedgedAttempts<Integer> attempts;
     private int attemptCount;
 
-    HedgedImport(LocalStorage storage, PeerClient peers, Replica replica, FetchVersions request) {
-        this.storage = storage;
+    HedgedImport(Scheduler scheduler, ReplicaStore replicas, PeerClient peers, Replica replica, FetchVersions request) {
+
+        this.replicas = replicas;
         this.peers = peers;
         this.replica = replica;
         this.request = request;
-        this.attempts = new HedgedAttempts<>(storage.getScheduler());
+        this.attempts = new HedgedAttempts<>(scheduler);
         this.unusedNodeIds = new ArrayList<>(replica.getPeerNodeIds());
     }
 
@@ -81,7 +83,7 @@ final class HedgedImport {
     private CompletableFuture<Long> importResponse(FetchVersions.Response response) {
         unusedNodeIds.remove(response.source().nodeId());
         var importer = new RowsetImporter(
-                storage, peers, replica, response, request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND);
+                replicas, peers, replica, response, request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND);
         Duration hedgeDelay = request.urgent() ? URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY;
         importer.getCopier()
                 .setRequestListener(range -> attempts.scheduleHedge(hedgeDelay, () -> {

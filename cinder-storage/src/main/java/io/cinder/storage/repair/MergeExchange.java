@@ -10,8 +10,8 @@ import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.storage.compaction.MergeListener;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.VersionSet;
 import java.nio.ByteBuffer;
@@ -37,16 +37,16 @@ public final class MergeExchange implements MergeListener {
     /// Tiny loads reach the segment limit within a round trip, and repeating their merge costs as little as copying it.
     private static final long MIN_CLAIMED_BYTES = 64 << 10;
 
-    private final LocalStorage storage;
+    private final ReplicaStore replicas;
     private final PeerClient peers;
     private final NodeContext context;
     private final int maxConcurrentCount;
     private final Queue<AnnounceMerge> announcements = EvictingQueue.create(MAX_QUEUED_COUNT);
     private int runningCount;
 
-    public MergeExchange(NodeContext context, LocalStorage storage, PeerClient peers, RepairConfig config) {
+    public MergeExchange(NodeContext context, ReplicaStore replicas, PeerClient peers, RepairConfig config) {
         this.context = context;
-        this.storage = storage;
+        this.replicas = replicas;
         this.peers = peers;
         this.maxConcurrentCount = config.maxConcurrentCount();
     }
@@ -102,10 +102,10 @@ public final class MergeExchange implements MergeListener {
     }
 
     private void startFetch(AnnounceMerge announcement) {
-        Replica replica = storage.replicas().findReplica(announcement.tabletId());
+        Replica replica = replicas.findReplica(announcement.tabletId());
         if (replica == null
                 || announcement.epoch() != context.clusterEpoch()
-                || !storage.diskMonitor().hasSpaceForRepair()
+                || !replica.selectDisk().getMonitor().hasSpaceForRepair()
                 || !isWorthFetching(replica, announcement)) {
 
             return;
@@ -113,8 +113,8 @@ public final class MergeExchange implements MergeListener {
         runningCount++;
         CompletableFuture<Long> imported = requestRowsets(announcement)
                 .thenCompose(response ->
-                        new RowsetImporter(storage, peers, replica, response, WorkClass.BACKGROUND).importRowsets());
-        Futures.addCallback(imported, storage.getScheduler(), _ -> finishFetch(), failure -> {
+                        new RowsetImporter(replicas, peers, replica, response, WorkClass.BACKGROUND).importRowsets());
+        Futures.addCallback(imported, context.environment().scheduler(), _ -> finishFetch(), failure -> {
             finishFetch();
             LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());
         });

@@ -6,10 +6,13 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.replica.FetchPendingSegments;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.StorageDisk;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -25,15 +28,20 @@ public final class PendingSegmentFetcher {
     /// toward the concurrency limit, so that it does not delay the parts of other loads.
     private static final Duration SLOT_TIMEOUT = Duration.ofSeconds(1);
 
-    private final LocalStorage storage;
+    private final Scheduler scheduler;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
     private final PeerClient peers;
     private final int maxConcurrentCount;
     private final Map<PartId, CompletableFuture<Void>> fetches = new HashMap<>();
     private final Deque<Runnable> queuedFetches = new ArrayDeque<>();
     private int runningCount;
 
-    public PendingSegmentFetcher(LocalStorage storage, PeerClient peers, RepairConfig config) {
-        this.storage = storage;
+    public PendingSegmentFetcher(
+            Scheduler scheduler, ReplicaStore replicas, PendingStore pending, PeerClient peers, RepairConfig config) {
+        this.scheduler = scheduler;
+        this.replicas = replicas;
+        this.pending = pending;
         this.peers = peers;
         this.maxConcurrentCount = config.maxConcurrentCount();
     }
@@ -55,21 +63,21 @@ public final class PendingSegmentFetcher {
     private void startQueuedFetch() {
         if (runningCount < maxConcurrentCount && !queuedFetches.isEmpty()) {
             runningCount++;
-            storage.getScheduler().execute(queuedFetches.removeFirst());
+            scheduler.execute(queuedFetches.removeFirst());
         }
     }
 
     private void runFetch(PartId part, Prepare.Confirmation confirmation) {
         var slotRelease = new CompletableFuture<Void>();
-        Futures.addCallback(slotRelease, storage.getScheduler(), _ -> releaseSlot(), _ -> releaseSlot());
-        Cancellable timer = storage.getScheduler().schedule(SLOT_TIMEOUT, () -> slotRelease.complete(null));
+        Futures.addCallback(slotRelease, scheduler, _ -> releaseSlot(), _ -> releaseSlot());
+        Cancellable timer = scheduler.schedule(SLOT_TIMEOUT, () -> slotRelease.complete(null));
         CompletableFuture<Void> result = requireNonNull(fetches.get(part));
         CompletableFuture<Void> fetch = fetchMissingSegments(part, confirmation).whenComplete((_, _) -> {
             timer.cancel();
             fetches.remove(part);
             slotRelease.complete(null);
         });
-        Futures.addCallback(fetch, storage.getScheduler(), result::complete, result::completeExceptionally);
+        Futures.addCallback(fetch, scheduler, result::complete, result::completeExceptionally);
     }
 
     private void releaseSlot() {
@@ -78,14 +86,17 @@ public final class PendingSegmentFetcher {
     }
 
     private CompletableFuture<Void> fetchMissingSegments(PartId part, Prepare.Confirmation confirmation) {
+        StorageDisk disk = replicas.selectDisk(part.tabletId());
         var missingIndexes = new BitSet();
-        missingIndexes.set(0, confirmation.manifest().segmentCount());
-        storage.pending().getSegments(part).forEach(segment -> missingIndexes.clear(segment.segmentIndex()));
-        return fetchSegments(part, missingIndexes, confirmation.sourceNodeIds());
+        for (int index = 0; index < confirmation.manifest().segmentCount(); index++) {
+            missingIndexes.set(index, !pending.holdsSegment(disk, part, index));
+        }
+        return fetchSegments(disk, part, missingIndexes, confirmation.sourceNodeIds());
     }
 
-    private CompletableFuture<Void> fetchSegments(PartId part, BitSet segmentIndexes, List<NodeId> sourceNodeIds) {
-        if (segmentIndexes.isEmpty()) {
+    private CompletableFuture<Void> fetchSegments(
+            StorageDisk disk, PartId part, BitSet segmentIndexes, List<NodeId> sourceNodeIds) {
+        if (segmentIndexes.isEmpty() || !disk.acceptsLoads()) {
             return CompletableFuture.completedFuture(null);
         }
         var request = new FetchPendingSegments(part, segmentIndexes);
@@ -98,9 +109,9 @@ public final class PendingSegmentFetcher {
                     List<Prepare.PendingSegment> segments = response.get().segments();
                     var remainingIndexes = (BitSet) segmentIndexes.clone();
                     segments.forEach(segment -> remainingIndexes.clear(segment.segmentIndex()));
-                    return storage.log()
+                    return disk.getLog()
                             .appendSegments(part.transactionId(), segments)
-                            .thenCompose(_ -> fetchSegments(part, remainingIndexes, sourceNodeIds));
+                            .thenCompose(_ -> fetchSegments(disk, part, remainingIndexes, sourceNodeIds));
                 });
     }
 }

@@ -1,9 +1,10 @@
 package io.cinder.storage.repair;
 
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.replica.FetchVersions;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.segment.VersionSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
 public final class RepairScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(RepairScheduler.class);
 
-    private final LocalStorage storage;
+    private final Scheduler scheduler;
+    private final ReplicaStore replicas;
     private final PeerClient peers;
     private final int epoch;
     private final RepairConfig config;
@@ -30,12 +32,14 @@ public final class RepairScheduler {
     private long repairedBytes;
 
     public RepairScheduler(
-            LocalStorage storage,
+            Scheduler scheduler,
+            ReplicaStore replicas,
             PeerClient peers,
             int epoch,
             RepairConfig config,
             Predicate<Replica> isOverSegmentLimit) {
-        this.storage = storage;
+        this.scheduler = scheduler;
+        this.replicas = replicas;
         this.peers = peers;
         this.epoch = epoch;
         this.config = config;
@@ -52,8 +56,8 @@ public final class RepairScheduler {
 
     /// Queues the replicas that have new gaps, and starts the repairs whose delay has passed.
     public void startDueRepairs() {
-        long nowNanos = storage.getScheduler().getNanoTime();
-        for (Replica replica : storage.replicas().getReplicasWithGaps()) {
+        long nowNanos = scheduler.getNanoTime();
+        for (Replica replica : replicas.getReplicasWithGaps()) {
             // No segments are in flight for the versions from before a replica's assignment.
             long dueNanos =
                     replica.isNew() ? nowNanos : nowNanos + config.delay().toNanos();
@@ -70,7 +74,7 @@ public final class RepairScheduler {
     }
 
     private void startQueuedRepairs() {
-        long nowNanos = storage.getScheduler().getNanoTime();
+        long nowNanos = scheduler.getNanoTime();
         while (backgroundRepairs.size() < config.maxConcurrentCount()
                 && !queue.isEmpty()
                 && nowNanos - queue.firstEntry().getValue().dueNanos() >= 0) {
@@ -93,7 +97,7 @@ public final class RepairScheduler {
                 && !replica.isRemoved()
                 && !replica.getPeerNodeIds().isEmpty()
                 && replica.getContiguousVersion() < repair.lastVersion()
-                && storage.diskMonitor().hasSpaceForRepair()
+                && replica.selectDisk().getMonitor().hasSpaceForRepair()
                 && !isOverSegmentLimit.test(replica);
     }
 
@@ -102,8 +106,8 @@ public final class RepairScheduler {
         VersionSet missingVersions = replica.getMissingVersions(repair.lastVersion());
         var request = new FetchVersions(epoch, replica.getTabletId(), missingVersions.toArray(), repair.urgent());
         Futures.addCallback(
-                new HedgedImport(storage, peers, replica, request).importVersions(),
-                storage.getScheduler(),
+                new HedgedImport(scheduler, replicas, peers, replica, request).importVersions(),
+                scheduler,
                 importedBytes -> {
                     repairedBytes += importedBytes;
                     if (importedBytes > 0 && shouldFetch(repair)) {
@@ -123,7 +127,7 @@ public final class RepairScheduler {
 
     private void finishRepair(Repair repair) {
         getRunningRepairs(repair).remove(repair.replica());
-        storage.getScheduler().execute(this::startQueuedRepairs);
+        scheduler.execute(this::startQueuedRepairs);
     }
 
     private Set<Replica> getRunningRepairs(Repair repair) {

@@ -4,8 +4,10 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.replica.FetchPendingSegments;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.LocatePendingSegments;
@@ -15,10 +17,13 @@ import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.store.SegmentStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,23 +35,37 @@ import org.jspecify.annotations.Nullable;
 
 /// Answers the requests of peers for segments. It keeps no state between requests, and runs on the event loop.
 public final class RepairSource {
-    private final LocalStorage storage;
+    private final Scheduler scheduler;
+    private final SegmentStore segmentStore;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
+    private final RowsetVerifier verifier;
     private final NodeIncarnation incarnation;
     private final int epoch;
     private final int maxMessageBytes;
     private final MergerPool mergers;
 
     public RepairSource(
-            LocalStorage storage, NodeIncarnation incarnation, int epoch, RepairConfig config, MergerPool mergers) {
-        this.storage = storage;
-        this.incarnation = incarnation;
-        this.epoch = epoch;
+            NodeContext context,
+            SegmentStore segmentStore,
+            ReplicaStore replicas,
+            PendingStore pending,
+            RowsetVerifier verifier,
+            RepairConfig config,
+            MergerPool mergers) {
+        this.scheduler = context.environment().scheduler();
+        this.segmentStore = segmentStore;
+        this.replicas = replicas;
+        this.pending = pending;
+        this.verifier = verifier;
+        this.incarnation = context.incarnation();
+        this.epoch = context.clusterEpoch();
         this.maxMessageBytes = config.maxMessageBytes();
         this.mergers = mergers;
     }
 
     public CompletableFuture<FetchVersions.Response> fetchVersions(FetchVersions request) {
-        Replica replica = storage.replicas().findReplica(request.tabletId());
+        Replica replica = replicas.findReplica(request.tabletId());
         VersionSet versions = VersionSet.fromArray(request.versionRanges());
         if (replica == null || request.epoch() != epoch) {
             return CompletableFuture.completedFuture(new FetchVersions.Response(incarnation, List.of()));
@@ -55,20 +74,21 @@ public final class RepairSource {
                 .filter(rowset -> !rowset.getVersions().intersect(versions).isEmpty())
                 .sorted(Comparator.comparingLong(rowset -> rowset.getVersions().getMinVersion()))
                 .toList();
-        var exporter = new RowsetExporter(storage.replicas().getSchema(replica), versions, maxMessageBytes, mergers);
-        return storage.readRowsets(
+        var exporter = new RowsetExporter(replicas.getSchema(replica), versions, maxMessageBytes, mergers);
+        return segmentStore
+                .readEntries(
                         request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND,
                         rowsets,
                         () -> new FetchVersions.Response(incarnation, exporter.exportRowsets(rowsets)))
                 .exceptionallyCompose(failure -> {
-                    storage.handleReadFailure("export", replica, rowsets, CinderException.from(failure));
+                    verifier.handleReadFailure("export", replica, rowsets, CinderException.from(failure));
                     return CompletableFuture.failedFuture(failure);
                 });
     }
 
     public CompletableFuture<ReadSegmentRange.Response> readSegmentRange(ReadSegmentRange request) {
         Optional<StoredSegment> found = streamSegments(request.tabletId(), request.pendingTransactionId())
-                .filter(segment -> segment.getLocation().equals(request.location()))
+                .filter(segment -> SegmentLocations.locateSegment(segment).equals(request.location()))
                 .findFirst();
         if (found.isEmpty() || !request.source().equals(incarnation)) {
             return CompletableFuture.failedFuture(new CinderException(
@@ -77,8 +97,8 @@ public final class RepairSource {
                             .formatted(request.tabletId(), request.location(), incarnation.nodeId())));
         }
         StoredSegment segment = found.get();
-        int length = (int) Math.min(maxMessageBytes, segment.sizeBytes() - request.segmentOffset());
-        return storage.readSegments(
+        int length = (int) Math.min(maxMessageBytes, segment.getSizeBytes() - request.segmentOffset());
+        return segmentStore.readSegments(
                 WorkClass.BACKGROUND,
                 List.of(segment),
                 () -> new ReadSegmentRange.Response(segment.readRange(request.segmentOffset(), length)));
@@ -87,36 +107,36 @@ public final class RepairSource {
     public CompletableFuture<LocatePendingSegments.Response> locatePendingSegments(LocatePendingSegments request) {
         return CompletableFuture.completedFuture(new LocatePendingSegments.Response(
                 incarnation,
-                storage.pending().getSegments(request.part()).stream()
+                pending.getSegments(request.part()).stream()
                         .map(segment -> new LocatePendingSegments.LocatedSegment(
                                 segment.segmentIndex(),
                                 segment.rowCount(),
-                                segment.stored().getLocation()))
+                                SegmentLocations.locateSegment(segment.stored())))
                         .toList()));
     }
 
     public CompletableFuture<FetchPendingSegments.Response> fetchPendingSegments(FetchPendingSegments request) {
         List<LoggedSegment> segments = new ArrayList<>();
         long totalBytes = 0;
-        for (LoggedSegment segment : storage.pending().getSegments(request.part())) {
+        for (LoggedSegment segment : pending.getSegments(request.part())) {
             if (totalBytes < maxMessageBytes && request.segmentIndexes().get(segment.segmentIndex())) {
                 segments.add(segment);
-                totalBytes += segment.stored().sizeBytes();
+                totalBytes += segment.stored().getSizeBytes();
             }
         }
-        return storage.readSegments(
+        return segmentStore.readEntries(
                 WorkClass.LOAD,
-                segments.stream().map(LoggedSegment::stored).toList(),
+                segments,
                 () -> new FetchPendingSegments.Response(
                         segments.stream().map(this::readPendingSegment).toList()));
     }
 
     private Stream<StoredSegment> streamSegments(TabletId tabletId, @Nullable TransactionId pendingTransactionId) {
         if (pendingTransactionId != null) {
-            return storage.pending().getSegments(new PartId(pendingTransactionId, tabletId)).stream()
+            return pending.getSegments(new PartId(pendingTransactionId, tabletId)).stream()
                     .map(LoggedSegment::stored);
         }
-        return Optional.ofNullable(storage.replicas().findReplica(tabletId)).stream()
+        return Optional.ofNullable(replicas.findReplica(tabletId)).stream()
                 .flatMap(replica -> replica.getRowsets().stream())
                 .flatMap(rowset -> rowset.getSegments().stream());
     }
@@ -129,7 +149,7 @@ public final class RepairSource {
                     segment.part().tabletId(), segment.segmentIndex(), segment.rowCount(), bytes);
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-                storage.getScheduler().execute(() -> storage.pending().removeCorruptSegment(segment));
+                scheduler.execute(() -> pending.removeCorruptSegment(segment));
             }
             throw failure;
         }

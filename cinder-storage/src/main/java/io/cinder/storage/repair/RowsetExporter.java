@@ -62,7 +62,8 @@ final class RowsetExporter {
         }
         List<RemoteSegment> segments = new ArrayList<>();
         for (StoredSegment segment : rowset.getSegments()) {
-            segments.add(inline ? new InlineSegment(segment.readVerifiedBytes()) : segment.getLocation());
+            segments.add(
+                    inline ? new InlineSegment(segment.readVerifiedBytes()) : SegmentLocations.locateSegment(segment));
         }
         exported.add(new RemoteRowset(rowset.getVersions().toArray(), rowset.getLoadTransactionId(), segments));
         remainingBytes -= rowset.getSizeBytes();

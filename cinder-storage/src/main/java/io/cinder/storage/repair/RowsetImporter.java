@@ -12,13 +12,14 @@ import io.cinder.protocol.replica.FetchVersions.SegmentLocation;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,27 +32,29 @@ final class RowsetImporter {
 
     private record ImportedRowset(Rowset rowset, List<SegmentVersion> versions) {}
 
-    private final LocalStorage storage;
+    private final ReplicaStore replicas;
 
     private final Replica replica;
     private final FetchVersions.Response response;
     private final WorkClass workClass;
+    private final StorageDisk disk;
     private final SegmentFileWriter writer;
     private final SegmentCopier copier;
 
     RowsetImporter(
-            LocalStorage storage,
+            ReplicaStore replicas,
             PeerClient peers,
             Replica replica,
             FetchVersions.Response response,
             WorkClass workClass) {
-        this.storage = storage;
+        this.replicas = replicas;
 
         this.replica = replica;
         this.response = response;
         this.workClass = workClass;
-        this.writer = storage.directory().createWriter();
-        this.copier = new SegmentCopier(storage.environment(), peers, writer, workClass);
+        this.disk = replica.selectDisk();
+        this.writer = disk.createWriter();
+        this.copier = new SegmentCopier(disk, peers, writer, workClass);
     }
 
     SegmentCopier getCopier() {
@@ -77,11 +80,10 @@ final class RowsetImporter {
                 copied = copied.thenCompose(_ -> copier.copySegment(request)).thenAccept(segments::add);
             }
         }
-        return copied.thenCompose(
-                        _ -> storage.environment().workers().submit(workClass, () -> completeRowset(remote, segments)))
+        return copied.thenCompose(_ -> disk.submitTask(workClass, () -> completeRowset(remote, segments)))
                 .thenApply(imported -> {
                     imported.versions().forEach(this::checkAgainstCommit);
-                    storage.replicas().installRowset(replica, imported.rowset());
+                    replicas.installRowset(replica, imported.rowset());
                     return imported.rowset();
                 });
     }

@@ -1,11 +1,11 @@
 package io.cinder.storage.repair;
 
-import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.segment.Segment;
+import io.cinder.storage.store.StorageDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -18,15 +18,15 @@ public final class SegmentCopier {
     /// After this time, the caller chooses another source.
     private static final Duration RANGE_TIMEOUT = Duration.ofSeconds(3);
 
-    private final Environment environment;
+    private final StorageDisk disk;
     private final PeerClient peers;
     private final SegmentFileWriter writer;
     private final WorkClass workClass;
     private Consumer<Future<?>> requestListener = _ -> {};
     private boolean cancelled;
 
-    public SegmentCopier(Environment environment, PeerClient peers, SegmentFileWriter writer, WorkClass workClass) {
-        this.environment = environment;
+    public SegmentCopier(StorageDisk disk, PeerClient peers, SegmentFileWriter writer, WorkClass workClass) {
+        this.disk = disk;
         this.peers = peers;
         this.writer = writer;
         this.workClass = workClass;
@@ -54,9 +54,7 @@ public final class SegmentCopier {
             if (next.segmentOffset() == request.location().sizeBytes()) {
                 return storeLastRange(range.bytes());
             }
-            return environment
-                    .workers()
-                    .submit(workClass, () -> {
+            return disk.submitTask(workClass, () -> {
                         writer.write(range.bytes().duplicate());
                         return next;
                     })
@@ -65,7 +63,7 @@ public final class SegmentCopier {
     }
 
     private CompletableFuture<StoredSegment> storeLastRange(ByteBuffer bytes) {
-        return environment.workers().submit(workClass, () -> {
+        return disk.submitTask(workClass, () -> {
             StoredSegment stored = writer.finishSegment(bytes.duplicate());
             Segment.open(stored).verifyChecksums();
             return stored;

@@ -2,25 +2,29 @@ package io.cinder.storage.replica;
 
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.file.LiveList;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /// The durable segments that a node holds of one unbound part. It belongs to the event loop.
+///
+/// If the tablet changes disks during the load, each disk has its own *copy*, which may be incomplete.
+
 public final class PendingPart {
     private final PartId id;
     private final long creationNanos;
-    private final NavigableMap<Integer, LoggedSegment> segmentsByIndex = new TreeMap<>();
+    private final LiveList<LoggedSegment> segments;
 
     PendingPart(PartId id, long creationNanos) {
         this.id = id;
         this.creationNanos = creationNanos;
+        this.segments = new LiveList<>(id.tabletId());
     }
 
     public PartId getId() {
@@ -31,36 +35,66 @@ public final class PendingPart {
         return creationNanos;
     }
 
-    /// Returns a view, by ascending segment index.
-    public Collection<LoggedSegment> getSegments() {
-        return Collections.unmodifiableCollection(segmentsByIndex.values());
+    /// Returns the segments of all copies.
+    List<LoggedSegment> getSegments() {
+        return segments.getEntries();
     }
 
-    /// Returns whether the part has exactly the segments and the row count of `manifest`.
-    boolean matchesManifest(TabletManifest manifest) {
-        if (segmentsByIndex.size() != manifest.segmentCount()
-                || segmentsByIndex.lastKey() != manifest.segmentCount() - 1) {
-            return false;
+    /// Returns the copy on one disk, by segment index.
+    NavigableMap<Integer, LoggedSegment> getCopy(int diskIndex) {
+        NavigableMap<Integer, LoggedSegment> copy = new TreeMap<>();
+        for (LoggedSegment segment : getSegments()) {
+            if (segment.getDiskIndex() == diskIndex) {
+                copy.put(segment.segmentIndex(), segment);
+            }
         }
+        return copy;
+    }
+
+    boolean holdsSegment(int diskIndex, int segmentIndex) {
+        for (LoggedSegment segment : getSegments()) {
+            if (segment.segmentIndex() == segmentIndex && segment.getDiskIndex() == diskIndex) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Returns whether a copy has exactly the segments and the row count of `manifest`.
+    boolean matchesManifest(int diskIndex, TabletManifest manifest) {
+        int segmentCount = 0;
+        int maxIndex = -1;
         long rowCount = 0;
-        for (LoggedSegment segment : segmentsByIndex.values()) {
-            rowCount += segment.rowCount();
+        for (LoggedSegment segment : getSegments()) {
+            if (segment.getDiskIndex() == diskIndex) {
+                segmentCount++;
+                maxIndex = Math.max(maxIndex, segment.segmentIndex());
+                rowCount += segment.rowCount();
+            }
         }
-        return rowCount == manifest.rowCount();
+        return segmentCount > 0
+                && segmentCount == manifest.segmentCount()
+                && maxIndex == segmentCount - 1
+                && rowCount == manifest.rowCount();
     }
 
-    /// Returns false if the part already has a segment with the same index.
+    /// Returns false if the copy already has a segment with the same index.
     boolean addSegment(LoggedSegment segment) {
-        return segmentsByIndex.putIfAbsent(segment.segmentIndex(), segment) == null;
+        boolean isNew = !holdsSegment(segment.getDiskIndex(), segment.segmentIndex());
+        if (isNew) {
+            segments.addEntry(segment);
+        }
+        return isNew;
     }
 
-    boolean removeSegment(LoggedSegment segment) {
-        return segmentsByIndex.remove(segment.segmentIndex(), segment);
+    /// Returns whether any segment satisfied `filter`.
+    boolean removeSegments(Predicate<LoggedSegment> filter) {
+        return !segments.removeEntries(filter).isEmpty();
     }
 
-    Rowset toRowset(long version) {
-        List<StoredSegment> segments = new ArrayList<>(segmentsByIndex.size());
-        segmentsByIndex.forEach((_, segment) -> segments.add(segment.stored()));
-        return new Rowset(VersionSet.of(version), id.transactionId(), segments);
+    Rowset toRowset(int diskIndex, long version) {
+        List<StoredSegment> stored = new ArrayList<>();
+        getCopy(diskIndex).forEach((_, segment) -> stored.add(segment.stored()));
+        return new Rowset(VersionSet.of(version), id.transactionId(), stored);
     }
 }

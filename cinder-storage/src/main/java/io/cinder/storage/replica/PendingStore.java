@@ -7,21 +7,26 @@ import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// Holds durable segments until their commit is published, then binds them to its version. The segments and the
 /// publish may arrive in either order. It belongs to the event loop.
 public final class PendingStore {
     private final Scheduler scheduler;
+    private final SegmentStore segments;
     private final ReplicaStore replicas;
     private final Map<PartId, PendingPart> parts = new LinkedHashMap<>();
-    private long changeCount;
 
-    public PendingStore(Scheduler scheduler, ReplicaStore replicas) {
+    public PendingStore(Scheduler scheduler, SegmentStore segments, ReplicaStore replicas) {
+        this.segments = segments;
         this.scheduler = scheduler;
         this.replicas = replicas;
     }
@@ -31,39 +36,53 @@ public final class PendingStore {
         return Collections.unmodifiableCollection(parts.values());
     }
 
-    public List<LoggedSegment> listSegments() {
+    public List<LoggedSegment> listSegments(StorageDisk disk) {
         return parts.values().stream()
                 .flatMap(part -> part.getSegments().stream())
+                .filter(segment -> segment.getDiskIndex() == disk.getIndex())
                 .toList();
     }
 
+    /// Returns one copy of each segment of a part that an online disk has, by ascending segment index.
     public Collection<LoggedSegment> getSegments(PartId partId) {
         PendingPart part = parts.get(partId);
-        return part == null ? List.of() : part.getSegments();
+        Map<Integer, LoggedSegment> segmentsByIndex = new TreeMap<>();
+        if (part != null) {
+            segments.listOnlineDisks().forEach(disk -> segmentsByIndex.putAll(part.getCopy(disk.getIndex())));
+        }
+        return segmentsByIndex.values();
     }
 
-    /// Returns a number that increases with each change.
-    public long getChangeCount() {
-        return changeCount;
+    /// Returns the disks that have segments of a part, failed ones included.
+    public List<StorageDisk> listDisks(PartId partId) {
+        PendingPart part = parts.get(partId);
+        return part == null
+                ? List.of()
+                : part.getSegments().stream().map(segments::getDisk).distinct().toList();
     }
 
-    public boolean holdsSegment(PartId partId, int segmentIndex) {
-        return getSegments(partId).stream().anyMatch(segment -> segment.segmentIndex() == segmentIndex);
+    public boolean holdsSegment(StorageDisk disk, PartId partId, int segmentIndex) {
+        PendingPart part = parts.get(partId);
+        return part != null && part.holdsSegment(disk.getIndex(), segmentIndex);
     }
 
+    /// Returns whether an online disk holds all of a part.
     public boolean holdsWholePart(TransactionId transactionId, TabletManifest manifest) {
         PendingPart part = parts.get(new PartId(transactionId, manifest.tabletId()));
-        return part != null && part.matchesManifest(manifest);
+        StorageDisk disk = part == null ? null : findWholeCopy(part, manifest);
+        return disk != null && disk.isOnline();
     }
 
-    /// Adds a durable segment. A second copy of one is ignored.
+    /// Adds a durable segment. It is ignored if its disk already has it, or its file has been deleted.
     public void addSegment(LoggedSegment segment) {
+        if (segment.stored().getFile().isMissing()) {
+            return;
+        }
         PendingPart part = parts.computeIfAbsent(segment.part(), id -> new PendingPart(id, scheduler.getNanoTime()));
         if (!part.addSegment(segment)) {
             return;
         }
-        segment.stored().markLive();
-        changeCount++;
+
         TransactionId transactionId = segment.part().transactionId();
         Replica replica = replicas.findReplica(segment.part().tabletId());
         VersionBinding binding = replica == null ? null : replica.findAwaitedPart(transactionId);
@@ -80,10 +99,11 @@ public final class PendingStore {
         }
         var partId = new PartId(transactionId, replica.getTabletId());
         PendingPart part = parts.get(partId);
+        StorageDisk disk = part == null ? null : findWholeCopy(part, binding.manifest());
         if (replica.holdsVersion(binding.version())) {
-            removePart(partId);
-        } else if (part != null && part.matchesManifest(binding.manifest())) {
-            replicas.installRowset(replica, part.toRowset(binding.version()));
+            releasePart(partId);
+        } else if (part != null && disk != null) {
+            replicas.installRowset(replica, part.toRowset(disk.getIndex(), binding.version()));
             removePart(partId);
         } else {
             replicas.awaitPart(replica, transactionId, binding);
@@ -93,8 +113,7 @@ public final class PendingStore {
     /// Refers to `copy` instead of the bytes of `segment`, if that segment is still pending.
     public void relocateSegment(LoggedSegment segment, StoredSegment copy) {
         PendingPart part = parts.get(segment.part());
-        if (part != null && part.removeSegment(segment)) {
-            segment.stored().markDead();
+        if (part != null && part.removeSegments(segment::equals)) {
             addSegment(new LoggedSegment(segment.part(), segment.segmentIndex(), segment.rowCount(), copy));
         }
     }
@@ -102,17 +121,40 @@ public final class PendingStore {
     /// Forgets a segment whose bytes are corrupt, so that the part is not confirmed again without a new copy.
     public void removeCorruptSegment(LoggedSegment segment) {
         PendingPart part = parts.get(segment.part());
-        if (part != null && part.removeSegment(segment)) {
-            segment.stored().markDead();
-            changeCount++;
+        if (part != null) {
+            part.removeSegments(segment::equals);
+        }
+    }
+
+    /// Forgets the segments whose files have been deleted.
+    public void removeMissingSegments() {
+        parts.values()
+                .forEach(part -> part.removeSegments(
+                        segment -> segment.stored().getFile().isMissing()));
+    }
+
+    /// Removes the part of a closed transaction. The replica must hold any version that the part could have become.
+    public void releasePart(PartId partId) {
+        if (parts.containsKey(partId)) {
+            segments.removeWhenReplaced(() -> removePart(partId));
         }
     }
 
     public void removePart(PartId partId) {
         PendingPart part = parts.remove(partId);
         if (part != null) {
-            part.getSegments().forEach(segment -> segment.stored().markDead());
-            changeCount++;
+            part.removeSegments(_ -> true);
         }
+    }
+
+    /// Prefers an online disk.
+    private @Nullable StorageDisk findWholeCopy(PendingPart part, TabletManifest manifest) {
+        StorageDisk found = null;
+        for (StorageDisk disk : segments.getDisks()) {
+            if ((found == null || !found.isOnline()) && part.matchesManifest(disk.getIndex(), manifest)) {
+                found = disk;
+            }
+        }
+        return found;
     }
 }

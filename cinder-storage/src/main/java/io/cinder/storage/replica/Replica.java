@@ -1,15 +1,19 @@
 package io.cinder.storage.replica;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.publish.VersionBinding;
-import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.file.FileLease;
+import io.cinder.storage.file.LiveList;
 import io.cinder.storage.segment.VersionSet;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
@@ -24,12 +28,16 @@ public final class Replica {
 
     private final TabletId tabletId;
     private final TableId tableId;
-    private final List<Rowset> rowsets = new ArrayList<>();
+    private final SegmentStore segments;
+    private final LiveList<Rowset> rowsets;
     private final LinkedHashMap<TransactionId, VersionBinding> awaitedParts = new LinkedHashMap<>();
-    /// Corrupt rowsets. Their bytes stay until repair has replaced them, because they may be the best copy left.
-    private final List<Rowset> maskedRowsets = new ArrayList<>();
+    /// Corrupt or unavailable rowsets. They stay until repair has replaced them, because they may be the best copy
+    /// left.
+    private final LiveList<Rowset> maskedRowsets;
 
-    private @Nullable List<Rowset> cachedRowsetList;
+    /// Rowsets whose replacement is on another disk, and may not be durable yet.
+    private final LiveList<Rowset> replacedRowsets;
+
     private VersionSet heldVersions = VersionSet.EMPTY;
     private List<NodeId> peerNodeIds = List.of();
     private long publishedVersion;
@@ -38,9 +46,13 @@ public final class Replica {
     private int mergeRank;
     private boolean removed;
 
-    Replica(TabletId tabletId, TableId tableId) {
+    Replica(TabletId tabletId, TableId tableId, SegmentStore segments) {
         this.tabletId = tabletId;
         this.tableId = tableId;
+        this.segments = segments;
+        rowsets = new LiveList<>(tabletId);
+        maskedRowsets = new LiveList<>(tabletId);
+        replacedRowsets = new LiveList<>(tabletId);
     }
 
     public TabletId getTabletId() {
@@ -53,25 +65,19 @@ public final class Replica {
 
     /// Returns an immutable list.
     public List<Rowset> getRowsets() {
-        if (cachedRowsetList == null) {
-            cachedRowsetList = Collections.unmodifiableList(new ArrayList<>(rowsets));
-        }
-        return cachedRowsetList;
+        return rowsets.getEntries();
     }
 
     /// Returns an immutable list of the rowsets to keep across a restart: masked ones too, for their missing versions.
     public List<Rowset> getRetainedRowsets() {
-        if (maskedRowsets.isEmpty()) {
+        if (maskedRowsets.isEmpty() && replacedRowsets.isEmpty()) {
             return getRowsets();
         }
-        List<Rowset> retained = new ArrayList<>(rowsets);
-        maskedRowsets.forEach(
-                masked -> retained.add(masked.withVersions(masked.getVersions().subtract(heldVersions))));
-        return List.copyOf(retained);
+        return ImmutableList.copyOf(Iterables.concat(getRowsets(), listMaskedRowsets(), replacedRowsets.getEntries()));
     }
 
     public boolean containsRowset(Rowset rowset) {
-        return rowsets.contains(rowset);
+        return rowsets.containsEntry(rowset);
     }
 
     public int getSegmentCount() {
@@ -127,7 +133,24 @@ public final class Replica {
     }
 
     boolean isMasked(Rowset rowset) {
-        return maskedRowsets.contains(rowset);
+        return maskedRowsets.containsEntry(rowset);
+    }
+
+    /// Returns each masked rowset with the versions that the replica still lacks.
+    List<Rowset> listMaskedRowsets() {
+        return maskedRowsets.getEntries().stream()
+                .map(masked -> masked.withVersions(masked.getVersions().subtract(heldVersions)))
+                .toList();
+    }
+
+    /// Returns the disk for this replica's new segments.
+    public StorageDisk selectDisk() {
+        return segments.selectDisk(tabletId, rowsets.findLastEntry());
+    }
+
+    /// Keeps the current [#getRowsets] readable.
+    FileLease leaseRowsets() {
+        return rowsets.openLease();
     }
 
     boolean holdsVersion(long version) {
@@ -163,77 +186,84 @@ public final class Replica {
             addRowset(rowset);
             return;
         }
-        removeRowsets(existing -> versions.containsAll(existing.getVersions()));
-        VersionSet visibleVersions = versions.subtract(heldVersions);
+        List<Rowset> covered = removeRowsets(existing -> versions.containsAll(existing.getVersions()));
+        addMissingVersions(rowset);
+        retainUntilReplaced(covered);
+    }
+
+    /// Adds `rowset` for the versions that the replica lacks, and replaces nothing.
+    void addMissingVersions(Rowset rowset) {
+        VersionSet visibleVersions = rowset.getVersions().subtract(heldVersions);
         if (!visibleVersions.isEmpty()) {
             addRowset(rowset.withVersions(visibleVersions));
         }
     }
 
-    void maskRowset(Rowset rowset) {
-        rowset.getSegments().forEach(StoredSegment::markLive);
-        maskedRowsets.add(rowset);
-        removeRowsets(rowset::equals);
+    void maskRowsets(Predicate<Rowset> filter) {
+        removeRowsets(filter).forEach(maskedRowsets::addEntry);
     }
 
-    private void removeRowsets(Predicate<Rowset> filter) {
-        List<Rowset> previousRowsets = getRowsets();
-        List<VersionSet> removedVersions = new ArrayList<>();
-        rowsets.clear();
-        cachedRowsetList = null;
-        for (Rowset rowset : previousRowsets) {
-            if (filter.test(rowset)) {
-                rowset.getSegments().forEach(StoredSegment::markDead);
-                removedVersions.add(rowset.getVersions());
-                segmentCount -= rowset.getSegmentCount();
-                sizeBytes -= rowset.getSizeBytes();
-            } else {
-                rowsets.add(rowset);
-            }
+    void addMaskedRowset(Rowset rowset) {
+        if (!heldVersions.containsAll(rowset.getVersions()) && !isMasked(rowset)) {
+            maskedRowsets.addEntry(rowset);
+            advancePublishedVersion(rowset.getVersions().getMaxVersion());
         }
-        heldVersions = heldVersions.subtract(VersionSet.unionOf(removedVersions));
     }
 
-    void discardVersionsAfter(long lastVersion) {
+    /// Keeps the versions after `lastVersion` only in the rowsets that do not satisfy `filter`.
+    void discardVersionsAfter(long lastVersion, Predicate<Rowset> filter) {
         List<Rowset> retained = getRetainedRowsets();
         removeRowsets(_ -> true);
-        releaseMaskedRowsets(VersionSet.ALL);
+        maskedRowsets.removeEntries(_ -> true);
+        replacedRowsets.removeEntries(_ -> true);
+        publishedVersion = Math.min(publishedVersion, lastVersion);
         for (Rowset rowset : retained) {
-            VersionSet remainingVersions = rowset.getVersions().intersect(VersionSet.ofRange(1, lastVersion));
+            VersionSet remainingVersions = rowset.getVersions()
+                    .intersect(filter.test(rowset) ? VersionSet.ofRange(1, lastVersion) : VersionSet.ALL);
             if (!remainingVersions.isEmpty()) {
-                installRowset(rowset.withVersions(remainingVersions));
+                addMissingVersions(rowset.withVersions(remainingVersions));
             }
         }
-        publishedVersion = Math.min(publishedVersion, lastVersion);
     }
 
     void markRemoved() {
-        discardVersionsAfter(0);
+        discardVersionsAfter(0, _ -> true);
         removed = true;
     }
 
+    private List<Rowset> removeRowsets(Predicate<Rowset> filter) {
+        List<Rowset> removedRowsets = rowsets.removeEntries(filter);
+        for (Rowset rowset : removedRowsets) {
+            segmentCount -= rowset.getSegmentCount();
+            sizeBytes -= rowset.getSizeBytes();
+        }
+        heldVersions = heldVersions.subtract(VersionSet.unionOf(Lists.transform(removedRowsets, Rowset::getVersions)));
+        return removedRowsets;
+    }
+
     private void addRowset(Rowset rowset) {
-        rowsets.add(rowset);
-        rowset.getSegments().forEach(StoredSegment::markLive);
+        rowsets.addEntry(rowset);
         heldVersions = heldVersions.union(rowset.getVersions());
         segmentCount += rowset.getSegmentCount();
         sizeBytes += rowset.getSizeBytes();
-        cachedRowsetList = null;
         advancePublishedVersion(rowset.getVersions().getMaxVersion());
         if (!awaitedParts.isEmpty()) {
             awaitedParts.values().removeIf(binding -> rowset.getVersions().contains(binding.version()));
         }
         if (!maskedRowsets.isEmpty()) {
-            releaseMaskedRowsets(heldVersions);
+            retainUntilReplaced(maskedRowsets.removeEntries(masked -> heldVersions.containsAll(masked.getVersions())));
         }
     }
 
-    private void releaseMaskedRowsets(VersionSet replacedVersions) {
-        for (Rowset masked : List.copyOf(maskedRowsets)) {
-            if (replacedVersions.containsAll(masked.getVersions())) {
-                maskedRowsets.remove(masked);
-                masked.getSegments().forEach(StoredSegment::markDead);
-            }
+    private void retainUntilReplaced(List<Rowset> removedRowsets) {
+        if (removedRowsets.isEmpty() || !segments.hasSeveralDisks()) {
+            return;
+        }
+        int diskIndex = removedRowsets.getFirst().getDiskIndex();
+        if (Iterables.any(
+                Iterables.concat(removedRowsets, getRowsets()), rowset -> rowset.getDiskIndex() != diskIndex)) {
+            removedRowsets.forEach(replacedRowsets::addEntry);
+            segments.removeWhenReplaced(() -> replacedRowsets.removeEntries(removedRowsets::contains));
         }
     }
 }

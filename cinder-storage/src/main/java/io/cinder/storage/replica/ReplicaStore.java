@@ -2,6 +2,8 @@ package io.cinder.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
@@ -10,6 +12,9 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
+import io.cinder.storage.file.DataFile;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -29,12 +35,18 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
 
+    private final SegmentStore segments;
     private final Map<TabletId, Replica> replicas = new LinkedHashMap<>();
     private final Map<TableId, TableSchema> schemas = new HashMap<>();
     private final Set<Replica> replicasWithGaps = new LinkedHashSet<>();
     private final List<Consumer<Replica>> listeners = new ArrayList<>();
-    private long changeCount;
+    private final SortedMultiset<Integer> segmentCounts = TreeMultiset.create();
+    private long totalSegmentCount;
     private long corruptRowsetCount;
+
+    public ReplicaStore(SegmentStore segments) {
+        this.segments = segments;
+    }
 
     /// Calls `listener` after each change to a replica. It must not change the store before it returns.
     public void addListener(Consumer<Replica> listener) {
@@ -53,9 +65,28 @@ public final class ReplicaStore {
         return Collections.unmodifiableCollection(replicasWithGaps);
     }
 
-    /// Returns a number that increases with each change to a replica.
-    public long getChangeCount() {
-        return changeCount;
+    public long getTotalSegmentCount() {
+        return totalSegmentCount;
+    }
+
+    public int getMaxSegmentCount() {
+        return segmentCounts.isEmpty() ? 0 : segmentCounts.elementSet().last();
+    }
+
+    /// Returns the disk for new segments of a tablet, which need not be assigned yet.
+    public StorageDisk selectDisk(TabletId tabletId) {
+        Replica replica = replicas.get(tabletId);
+        return replica == null ? segments.selectDisk(tabletId, null) : replica.selectDisk();
+    }
+
+    /// Returns the replicas that may have a rowset in `files`.
+    public List<Replica> listReplicasIn(Collection<DataFile> files) {
+        return files.stream()
+                .flatMap(file -> file.listTabletIds().stream())
+                .distinct()
+                .map(replicas::get)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public long getCorruptRowsetCount() {
@@ -72,7 +103,7 @@ public final class ReplicaStore {
     }
 
     public Replica getOrCreateReplica(TabletId tabletId, TableId tableId) {
-        return replicas.computeIfAbsent(tabletId, _ -> new Replica(tabletId, tableId));
+        return replicas.computeIfAbsent(tabletId, _ -> new Replica(tabletId, tableId, segments));
     }
 
     /// Creates a replica, or updates its peers and published version.
@@ -82,7 +113,7 @@ public final class ReplicaStore {
         Replica replica = getOrCreateReplica(assignment.tabletId(), assignment.tableId());
         replica.setHolders(assignment.holderNodeIds(), localNodeId);
         replica.advancePublishedVersion(assignment.version());
-        recordChange(replica);
+        notifyListeners(replica);
     }
 
     /// Removes replicas with their rowsets. Pending parts stay, because their transactions may still be open.
@@ -90,8 +121,7 @@ public final class ReplicaStore {
         for (TabletId tabletId : tabletIds) {
             Replica replica = replicas.remove(tabletId);
             if (replica != null) {
-                replica.markRemoved();
-                recordChange(replica);
+                changeRowsets(replica, replica::markRemoved);
             }
         }
         schemas.keySet()
@@ -100,26 +130,58 @@ public final class ReplicaStore {
 
     /// Makes `replica` hold the versions of `rowset`, each exactly once.
     ///
-    /// The rowset replaces those whose versions it covers, and is not visible for the versions of any other. So the
-    /// operation is idempotent and safe in any order, and publish, repair, compaction and reclamation all use it
-    /// without excluding each other. It has no effect on a removed replica.
+    /// The rowset replaces those whose versions it covers, and is not visible for the versions of any other. So
+    /// the operation is idempotent and safe in any order, and publish, repair, compaction and reclamation all use
+    /// it without excluding each other. It has no effect on a removed replica, and an unavailable rowset starts
+    /// masked.
     public void installRowset(Replica replica, Rowset rowset) {
         if (!replica.isRemoved()) {
-            replica.installRowset(rowset);
-            recordChange(replica);
+            changeRowsets(
+                    replica,
+                    segments.isAvailable(rowset)
+                            ? () -> replica.installRowset(rowset)
+                            : () -> replica.addMaskedRowset(rowset));
         }
     }
 
-    /// Discards the versions that a coordinator recovery has removed from the tablet's history.
-    public void discardVersionsAfter(TabletId tabletId, long lastVersion) {
+    /// Adds a rowset of a checkpoint, for the versions that no earlier one has.
+    public void restoreRowset(Replica replica, Rowset rowset) {
+        changeRowsets(replica, () -> replica.addMissingVersions(rowset));
+    }
+
+    /// Turns the versions on failed disks and in deleted files into gaps.
+    public void maskUnavailableRowsets(Collection<Replica> candidates) {
+        for (Replica replica : candidates) {
+            if (!replica.getRowsets().stream().allMatch(segments::isAvailable)) {
+                changeRowsets(replica, () -> replica.maskRowsets(rowset -> !segments.isAvailable(rowset)));
+            }
+        }
+    }
+
+    /// Serves the rowsets of `disk` again that repair has not replaced. A corrupt one is masked again at its next read.
+    public void unmaskRowsets(StorageDisk disk) {
+        for (Replica replica : List.copyOf(replicasWithGaps)) {
+            for (Rowset rowset : replica.listMaskedRowsets()) {
+                if (rowset.getDiskIndex() == disk.getIndex() && segments.isAvailable(rowset)) {
+                    restoreRowset(replica, rowset);
+                }
+            }
+        }
+    }
+
+    /// Discards the versions that a coordinator recovery has removed from the tablet's history. A disk that is
+    /// already in `epoch` keeps its versions.
+    public void discardVersionsAfter(TabletId tabletId, long lastVersion, int epoch) {
         Replica replica = replicas.get(tabletId);
         if (replica != null && replica.getPublishedVersion() > lastVersion) {
             LOG.warn(
                     "Discarding the versions of tabletId={} after version={}: the new cluster epoch lacks them",
                     replica.getTabletId(),
                     lastVersion);
-            replica.discardVersionsAfter(lastVersion);
-            recordChange(replica);
+            changeRowsets(
+                    replica,
+                    () -> replica.discardVersionsAfter(
+                            lastVersion, rowset -> segments.getDisk(rowset).getRecoveredEpoch() != epoch));
         }
     }
 
@@ -132,14 +194,14 @@ public final class ReplicaStore {
         }
         corruptRowsetCount++;
         LOG.error(
-                "Corrupt data in tabletId={}, versions={}, path={}; peerNodeIds={}",
+                "Corrupt data in tabletId={}, versions={}, disk={}, path={}; peerNodeIds={}",
                 replica.getTabletId(),
                 rowset.getVersions(),
-                rowset.getSegments().getFirst().file().getPath(),
+                segments.getDisk(rowset).getName(),
+                rowset.getSegments().getFirst().getFile().getPath(),
                 replica.getPeerNodeIds());
         if (!replica.getPeerNodeIds().isEmpty()) {
-            replica.maskRowset(rowset);
-            recordChange(replica);
+            changeRowsets(replica, () -> replica.maskRowsets(rowset::equals));
         }
     }
 
@@ -147,11 +209,21 @@ public final class ReplicaStore {
     void awaitPart(Replica replica, TransactionId transactionId, VersionBinding binding) {
         replica.advancePublishedVersion(binding.version());
         replica.awaitPart(transactionId, binding);
-        recordChange(replica);
+        notifyListeners(replica);
     }
 
-    private void recordChange(Replica replica) {
-        changeCount++;
+    private void changeRowsets(Replica replica, Runnable change) {
+        int previousCount = replica.getSegmentCount();
+        change.run();
+        totalSegmentCount += replica.getSegmentCount() - previousCount;
+        segmentCounts.remove(previousCount);
+        if (replica.getSegmentCount() > 0) {
+            segmentCounts.add(replica.getSegmentCount());
+        }
+        notifyListeners(replica);
+    }
+
+    private void notifyListeners(Replica replica) {
         if (replica.hasGap()) {
             replicasWithGaps.add(replica);
         } else {

@@ -3,11 +3,13 @@ package io.cinder.storage.replica;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.core.id.TransactionId;
+import io.cinder.storage.file.SegmentHolder;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It is the unit that a replica gains, merges and loses, so a replica never holds part of a version. The segments
 /// may hold rows of further versions, which are not visible through this rowset.
-public final class Rowset {
+public final class Rowset implements SegmentHolder {
     private final VersionSet versions;
     private final @Nullable TransactionId loadTransactionId;
     private final List<StoredSegment> segments;
     private final long sizeBytes;
-    private volatile @Nullable List<SegmentSelection> selections;
 
     /// @param loadTransactionId the transaction of unmerged segments, which hold one version; null for merged ones
     public Rowset(VersionSet versions, @Nullable TransactionId loadTransactionId, List<StoredSegment> segments) {
@@ -30,7 +31,7 @@ public final class Rowset {
         this.segments = List.copyOf(segments);
         long totalBytes = 0;
         for (StoredSegment segment : segments) {
-            totalBytes += segment.sizeBytes();
+            totalBytes += segment.getSizeBytes();
         }
         this.sizeBytes = totalBytes;
     }
@@ -43,6 +44,7 @@ public final class Rowset {
         return loadTransactionId;
     }
 
+    @Override
     public List<StoredSegment> getSegments() {
         return segments;
     }
@@ -55,12 +57,11 @@ public final class Rowset {
         return sizeBytes;
     }
 
-    /// Returns the visible rows of each segment. The first call blocks to read the footers.
+    /// Returns the visible rows of each segment. It blocks to read the footers that are not cached.
     public List<SegmentSelection> openSegments() {
-        List<SegmentSelection> opened = selections;
-        if (opened == null) {
-            opened = readFooters();
-            selections = opened;
+        List<SegmentSelection> opened = new ArrayList<>(segments.size());
+        for (StoredSegment segment : segments) {
+            opened.add(new SegmentSelection(segment.openCached(this::readFooter), versions));
         }
         return opened;
     }
@@ -69,7 +70,7 @@ public final class Rowset {
     ///
     /// @throws CinderException with `CORRUPT_DATA` if a checksum does not match
     public void verifyChecksums() {
-        readFooters().forEach(selection -> selection.segment().verifyChecksums());
+        segments.forEach(segment -> readFooter(segment).verifyChecksums());
     }
 
     /// Returns the transaction and the total row count of each visible version, ascending. It blocks.
@@ -77,28 +78,12 @@ public final class Rowset {
         return SegmentSelection.readVersions(openSegments());
     }
 
-    /// Keeps the segments readable until [#unpin]. The rowset must be installed or pinned already.
-    public void pin() {
-        segments.forEach(StoredSegment::pin);
-    }
-
-    public void unpin() {
-        segments.forEach(StoredSegment::unpin);
-    }
-
     Rowset withVersions(VersionSet visibleVersions) {
         return visibleVersions.equals(versions) ? this : new Rowset(visibleVersions, loadTransactionId, segments);
     }
 
-    private List<SegmentSelection> readFooters() {
-        var opened = new SegmentSelection[segments.size()];
-        for (int index = 0; index < opened.length; index++) {
-            Segment segment = Segment.open(segments.get(index));
-            if (loadTransactionId != null) {
-                segment = segment.bindVersion(versions.getMinVersion(), loadTransactionId);
-            }
-            opened[index] = new SegmentSelection(segment, versions);
-        }
-        return List.of(opened);
+    private Segment readFooter(StoredSegment stored) {
+        Segment segment = Segment.open(stored);
+        return loadTransactionId == null ? segment : segment.bindVersion(versions.getMinVersion(), loadTransactionId);
     }
 }

@@ -21,7 +21,9 @@ public final class SnapshotReader implements ReplicaReader {
     private static final Duration FIRST_CATCH_UP_DELAY = Duration.ofMillis(4);
     private static final Duration MAX_CATCH_UP_DELAY = Duration.ofMillis(128);
 
-    private final LocalStorage storage;
+    private final Scheduler scheduler;
+    private final ReplicaStore replicas;
+    private final RowsetVerifier verifier;
     private final NodeId nodeId;
     private final CatchUp catchUp;
     private final Map<TabletId, List<WaitingRead>> waitingReads = new LinkedHashMap<>();
@@ -36,26 +38,29 @@ public final class SnapshotReader implements ReplicaReader {
         void fetchVersions(TabletId tabletId, long version);
     }
 
-    public SnapshotReader(LocalStorage storage, NodeId nodeId, CatchUp catchUp) {
-        this.storage = storage;
+    public SnapshotReader(
+            Scheduler scheduler, ReplicaStore replicas, RowsetVerifier verifier, NodeId nodeId, CatchUp catchUp) {
+        this.scheduler = scheduler;
+        this.replicas = replicas;
+        this.verifier = verifier;
         this.nodeId = nodeId;
         this.catchUp = catchUp;
-        storage.replicas().addListener(this::resumeReads);
+        replicas.addListener(this::resumeReads);
     }
 
     /// Starts or stops answering. Recovered rowsets are not served until the coordinator has confirmed their epoch.
     public void setServing(boolean serving) {
         this.serving = serving;
-        storage.replicas().getReplicas().forEach(this::resumeReads);
+        replicas.getReplicas().forEach(this::resumeReads);
     }
 
     @Override
     public CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
-        Replica replica = storage.replicas().findReplica(tabletId);
+        Replica replica = replicas.findReplica(tabletId);
         if (replica != null && canRead(replica, version)) {
-            return CompletableFuture.completedFuture(new PinnedSnapshot(storage, replica, version));
+            return CompletableFuture.completedFuture(new LeasedSnapshot(verifier, replica, version));
         }
-        var read = new WaitingRead(tabletId, version, storage.getScheduler().getNanoTime() + timeout.toNanos());
+        var read = new WaitingRead(tabletId, version, scheduler.getNanoTime() + timeout.toNanos());
         waitingReads.computeIfAbsent(tabletId, _ -> new ArrayList<>()).add(read);
         scheduleCatchUp(read, FIRST_CATCH_UP_DELAY.toNanos());
         catchUp.pollPublishes();
@@ -67,7 +72,7 @@ public final class SnapshotReader implements ReplicaReader {
     }
 
     private void scheduleCatchUp(WaitingRead read, long delayNanos) {
-        Scheduler scheduler = storage.getScheduler();
+
         long remainingNanos = read.deadlineNanos - scheduler.getNanoTime();
         if (remainingNanos <= delayNanos) {
             read.timer = scheduler.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> failRead(read));
@@ -89,9 +94,9 @@ public final class SnapshotReader implements ReplicaReader {
         for (WaitingRead read : List.copyOf(reads)) {
             if (canRead(replica, read.version)) {
                 removeRead(read);
-                var snapshot = new PinnedSnapshot(storage, replica, read.version);
+                var snapshot = new LeasedSnapshot(verifier, replica, read.version);
                 // The caller continues in a task of its own, and not in the middle of a change to the store.
-                storage.getScheduler().execute(() -> {
+                scheduler.execute(() -> {
                     if (!read.result.complete(snapshot)) {
                         snapshot.close();
                     }
@@ -102,7 +107,7 @@ public final class SnapshotReader implements ReplicaReader {
 
     private void failRead(WaitingRead read) {
         removeRead(read);
-        Replica replica = storage.replicas().findReplica(read.tabletId);
+        Replica replica = replicas.findReplica(read.tabletId);
         String prefix = "Cannot read tabletId=%s on nodeId=%s: ".formatted(read.tabletId, nodeId);
         CinderException failure;
         if (!serving) {

@@ -2,7 +2,6 @@ package io.cinder.storage.staging;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.replica.LocatePendingSegments;
@@ -12,6 +11,7 @@ import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.SegmentCopier;
+import io.cinder.storage.store.StorageDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,15 +28,10 @@ final class PartCopy {
     private final FileTask.MergedPart merged;
     private final List<TabletMerge.Output> outputs = new ArrayList<>();
 
-    PartCopy(
-            Environment environment,
-            PeerClient peers,
-            SegmentFileWriter writer,
-            PartId part,
-            FileTask.MergedPart merged) {
+    PartCopy(StorageDisk disk, PeerClient peers, SegmentFileWriter writer, PartId part, FileTask.MergedPart merged) {
 
         this.peers = peers;
-        this.copier = new SegmentCopier(environment, peers, writer, WorkClass.BULK_IO);
+        this.copier = new SegmentCopier(disk, peers, writer, WorkClass.BULK_IO);
         this.part = part;
         this.merged = merged;
     }

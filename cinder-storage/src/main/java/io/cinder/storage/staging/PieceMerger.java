@@ -19,10 +19,14 @@ import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.repair.PeerClient;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.StorageDisk;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -41,7 +45,8 @@ public final class PieceMerger {
     private record JobProgress(long revision, Map<TabletId, TabletManifest> manifests) {}
 
     private final NodeContext context;
-    private final LocalStorage storage;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
     private final PeerClient peers;
     private final Checkpointer checkpointer;
 
@@ -57,12 +62,14 @@ public final class PieceMerger {
     /// @param readinessCheck throws until the disk is recovered; a checkpoint before that would delete every file
     public PieceMerger(
             NodeContext context,
-            LocalStorage storage,
+            ReplicaStore replicas,
+            PendingStore pending,
             PeerClient peers,
             Checkpointer checkpointer,
             Runnable readinessCheck) {
         this.context = context;
-        this.storage = storage;
+        this.replicas = replicas;
+        this.pending = pending;
         this.peers = peers;
         this.checkpointer = checkpointer;
         this.readinessCheck = readinessCheck;
@@ -83,7 +90,7 @@ public final class PieceMerger {
                     ? CompletableFuture.allOf()
                     : mergeTablet(task, bucket, arena, isCancelled));
         }
-        return merged.thenCompose(_ -> checkpointer.makeStateDurable())
+        return merged.thenCompose(_ -> checkpointer.makeStateDurable(listDisks(task)))
                 .<FileTaskResult>thenApply(_ -> new FileTaskResult.TabletsMerged(task.buckets().stream()
                         .map(bucket -> requireNonNull(progress.manifests().get(bucket.tabletId())))
                         .toList()))
@@ -93,25 +100,31 @@ public final class PieceMerger {
                                 : CompletableFuture.failedFuture(failure));
     }
 
+    private Set<StorageDisk> listDisks(FileTask.MergeTablets task) {
+        Set<StorageDisk> disks = new LinkedHashSet<>();
+        for (FileTask.Bucket bucket : task.buckets()) {
+            disks.add(replicas.selectDisk(bucket.tabletId()));
+            disks.addAll(pending.listDisks(new PartId(task.transactionId(), bucket.tabletId())));
+        }
+        return disks;
+    }
+
     private boolean isMerged(FileTask.MergeTablets task, JobProgress progress, FileTask.Bucket bucket) {
         TabletManifest manifest = progress.manifests().get(bucket.tabletId());
-        return manifest != null
-                && (manifest.rowCount() == 0 || storage.pending().holdsWholePart(task.transactionId(), manifest));
+        return manifest != null && (manifest.rowCount() == 0 || pending.holdsWholePart(task.transactionId(), manifest));
     }
 
     private CompletableFuture<Void> mergeTablet(
             FileTask.MergeTablets task, FileTask.Bucket bucket, SegmentArena arena, BooleanSupplier isCancelled) {
-        storage.diskMonitor().checkSpaceForFileLoads();
+        StorageDisk disk = replicas.selectDisk(bucket.tabletId());
+        disk.getMonitor().checkSpaceForFileLoads();
         FileTask.MergedPart merged = bucket.merged();
         if (merged == null
                 || context.peerHealth().getStatus(merged.holder().nodeId()) != PeerHealth.Status.RESPONSIVE) {
             return mergePieces(task, bucket, arena, isCancelled);
         }
         var part = new PartId(task.transactionId(), bucket.tabletId());
-        return writePart(
-                        task,
-                        bucket,
-                        writer -> new PartCopy(storage.environment(), peers, writer, part, merged).start())
+        return writePart(disk, task, bucket, writer -> new PartCopy(disk, peers, writer, part, merged).start())
                 .exceptionallyCompose(failure -> {
                     LOG.info(
                             "Merging part={} again, because copying it failed: {}",
@@ -124,17 +137,20 @@ public final class PieceMerger {
     private CompletableFuture<Void> mergePieces(
             FileTask.MergeTablets task, FileTask.Bucket bucket, SegmentArena arena, BooleanSupplier isCancelled) {
         var pieces = new PieceReader(context, peers, task, bucket.index());
+        StorageDisk disk = replicas.selectDisk(bucket.tabletId());
         return writePart(
+                disk,
                 task,
                 bucket,
-                writer -> new TabletMerge(storage, mergers, task.schema(), pieces, writer, arena, isCancelled).start());
+                writer -> new TabletMerge(disk, mergers, task.schema(), pieces, writer, arena, isCancelled).start());
     }
 
     private CompletableFuture<Void> writePart(
+            StorageDisk disk,
             FileTask.MergeTablets task,
             FileTask.Bucket bucket,
             Function<SegmentFileWriter, CompletableFuture<List<TabletMerge.Output>>> writeSegments) {
-        SegmentFileWriter writer = storage.directory().createWriter();
+        SegmentFileWriter writer = disk.createWriter();
         return writeSegments
                 .apply(writer)
                 .thenAccept(outputs -> installPart(task, bucket, outputs))
@@ -153,11 +169,11 @@ public final class PieceMerger {
             return;
         }
         var part = new PartId(task.transactionId(), bucket.tabletId());
-        storage.pending().removePart(part);
+        pending.removePart(part);
         long rowCount = 0;
         for (int index = 0; index < outputs.size(); index++) {
             TabletMerge.Output output = outputs.get(index);
-            storage.pending().addSegment(new LoggedSegment(part, index, output.rowCount(), output.segment()));
+            pending.addSegment(new LoggedSegment(part, index, output.rowCount(), output.segment()));
             rowCount += output.rowCount();
         }
         progress.manifests().put(bucket.tabletId(), new TabletManifest(bucket.tabletId(), outputs.size(), rowCount));

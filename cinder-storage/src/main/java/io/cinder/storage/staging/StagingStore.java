@@ -13,10 +13,14 @@ import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.file.FileKind;
+import io.cinder.storage.file.FileLease;
 import io.cinder.storage.file.StoredSegment;
-import io.cinder.storage.replica.LocalStorage;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,42 +28,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /// Holds the pieces of running file loads, in one file per transaction. It belongs to the event loop.
 ///
-/// The index is only in memory, and the files are pinned but never live. So no checkpoint syncs them, and they
+/// The index is only in memory, and the files are leased but never live. So no checkpoint syncs them, and they
 /// are deleted after a restart like any unused file. The coordinator knows that a new incarnation holds no
 /// pieces.
 public final class StagingStore {
     private static final Duration CLOSURE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
     private static final class StagedLoad {
-        final CompletableFuture<DataFile> file;
+        final FileLease lease = new FileLease();
         final Map<PieceId, StoredSegment> pieces = new HashMap<>();
         final Set<Long> attemptIds = new HashSet<>();
-        long nextOffset;
-        boolean released;
 
-        StagedLoad(CompletableFuture<DataFile> file) {
-            this.file = file;
+        @Nullable
+        StagingFile current;
+
+        boolean released;
+    }
+
+    private static final class StagingFile {
+        final StorageDisk disk;
+        final CompletableFuture<DataFile> file;
+        long nextOffset;
+
+        StagingFile(StorageDisk disk, FileLease lease) {
+            this.disk = disk;
+            this.file =
+                    disk.submitTask(WorkClass.BULK_IO, () -> disk.getDirectory().createFile(FileKind.SEGMENTS, lease));
+        }
+
+        boolean isWritable() {
+            return disk.isOnline()
+                    && !file.isCompletedExceptionally()
+                    && !(file.isDone() && file.resultNow().isMissing());
         }
     }
 
     private final NodeContext context;
-    private final LocalStorage storage;
+    private final SegmentStore segments;
     private final Map<TransactionId, StagedLoad> loads = new HashMap<>();
 
-    public StagingStore(NodeContext context, LocalStorage storage) {
+    public StagingStore(NodeContext context, SegmentStore segments) {
         this.context = context;
-        this.storage = storage;
+        this.segments = segments;
     }
 
     public CompletableFuture<StagePieces.Response> stagePieces(StagePieces request) {
-        storage.diskMonitor().checkSpaceForFileLoads();
-        StagedLoad load = loads.get(request.transactionId());
-        StagedLoad openLoad = load != null ? load : openLoad(request.transactionId());
-        return openLoad.file
-                .thenCompose(file -> writePieces(openLoad, file, request.pieces()))
+        StagedLoad load = loads.computeIfAbsent(request.transactionId(), this::openLoad);
+        StagingFile target = selectFile(load);
+        target.disk.getMonitor().checkSpaceForFileLoads();
+        return target.file
+                .thenCompose(file -> writePieces(load, target, file, request.pieces()))
                 .thenApply(_ -> new StagePieces.Response(context.incarnation()));
     }
 
@@ -78,67 +100,77 @@ public final class StagingStore {
             return CompletableFuture.completedFuture(new FetchPiece.Response(null, false));
         }
         boolean hasNext = load.pieces.containsKey(request.pieceId().getNext());
-        return storage.readSegments(
+        return segments.readSegments(
                 WorkClass.BULK_IO, List.of(piece), () -> new FetchPiece.Response(piece.readVerifiedBytes(), hasNext));
     }
 
     private StagedLoad openLoad(TransactionId transactionId) {
-        var load = new StagedLoad(context.environment()
-                .workers()
-                .submit(WorkClass.BULK_IO, () -> storage.directory().createFile(FileKind.SEGMENTS)));
-        loads.put(transactionId, load);
-        Futures.addCallback(
-                load.file,
-                storage.getScheduler(),
-                _ -> releaseWhenClosed(transactionId, load),
-                _ -> loads.remove(transactionId));
+        var load = new StagedLoad();
+        releaseWhenClosed(transactionId, load);
         return load;
     }
 
-    private CompletableFuture<?> writePieces(StagedLoad load, DataFile file, List<StagePieces.Piece> pieces) {
+    /// The pieces of an earlier file stay in the index, so that fetching them fails instead of returning no rows.
+    private StagingFile selectFile(StagedLoad load) {
+        if (load.current == null || !load.current.isWritable()) {
+            StorageDisk disk = Collections.max(
+                    segments.listOnlineDisks(),
+                    Comparator.comparingLong(online -> online.getMonitor().getUsableBytes()));
+            load.current = new StagingFile(disk, load.lease);
+        }
+        return load.current;
+    }
+
+    private CompletableFuture<?> writePieces(
+            StagedLoad load, StagingFile target, DataFile file, List<StagePieces.Piece> pieces) {
         if (load.released) {
             throw new CinderException(ErrorCode.TRANSACTION_ABORTED, "The file load has ended");
         }
-        long startOffset = load.nextOffset;
+        long startOffset = target.nextOffset;
         Map<PieceId, StoredSegment> locations = new LinkedHashMap<>();
         for (StagePieces.Piece piece : pieces) {
             locations.put(
                     piece.id(),
-                    new StoredSegment(file, load.nextOffset, piece.bytes().remaining()));
-            load.nextOffset += piece.bytes().remaining();
+                    new StoredSegment(file, target.nextOffset, piece.bytes().remaining()));
+            target.nextOffset += piece.bytes().remaining();
         }
-        int sizeBytes = Math.toIntExact(load.nextOffset - startOffset);
-        file.pin();
-        return context.environment()
-                .workers()
-                .submit(WorkClass.BULK_IO, () -> {
+        int sizeBytes = Math.toIntExact(target.nextOffset - startOffset);
+        var writeLease = new FileLease();
+        writeLease.addFile(file);
+        return target.disk
+                .submitTask(WorkClass.BULK_IO, () -> {
                     ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
                     pieces.forEach(piece -> bytes.put(piece.bytes().duplicate()));
                     file.writeRange(startOffset, bytes.flip());
                     return locations;
                 })
-                .whenComplete((_, _) -> file.unpin())
+                .whenComplete((_, _) -> writeLease.close())
                 .thenAccept(written -> {
                     load.pieces.putAll(written);
                     written.keySet().forEach(id -> load.attemptIds.add(id.attemptId()));
                 });
     }
 
+    private void releaseLoad(TransactionId transactionId, StagedLoad load) {
+        loads.remove(transactionId);
+        load.released = true;
+        load.lease.close();
+    }
+
     private void releaseWhenClosed(TransactionId transactionId, StagedLoad load) {
-        storage.getScheduler()
+        context.environment()
+                .scheduler()
                 .schedule(
                         CLOSURE_CHECK_INTERVAL,
                         () -> Futures.addCallback(
                                 context.coordinator().call(new GetTransaction(transactionId), CLOSURE_CHECK_INTERVAL),
-                                storage.getScheduler(),
+                                context.environment().scheduler(),
                                 response -> {
                                     if (response.transaction() != null
                                             && response.transaction().status() instanceof TransactionRecord.Running) {
                                         releaseWhenClosed(transactionId, load);
                                     } else {
-                                        loads.remove(transactionId);
-                                        load.released = true;
-                                        load.file.resultNow().unpin();
+                                        releaseLoad(transactionId, load);
                                     }
                                 },
                                 _ -> releaseWhenClosed(transactionId, load)));

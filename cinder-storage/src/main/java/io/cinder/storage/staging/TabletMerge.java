@@ -9,10 +9,10 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
-import io.cinder.storage.replica.LocalStorage;
 import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.store.StorageDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,7 @@ final class TabletMerge {
     /// A merge from disk holds one row group, about 1 MB, of each input.
     private static final int MAX_FAN_IN = 64;
 
-    private final LocalStorage storage;
+    private final StorageDisk disk;
     private final MergerPool mergers;
     private final TableSchema schema;
     private final PieceReader pieces;
@@ -49,14 +49,14 @@ final class TabletMerge {
     record Output(StoredSegment segment, int rowCount) {}
 
     TabletMerge(
-            LocalStorage storage,
+            StorageDisk disk,
             MergerPool mergers,
             TableSchema schema,
             PieceReader pieces,
             SegmentFileWriter writer,
             SegmentArena arena,
             BooleanSupplier isCancelled) {
-        this.storage = storage;
+        this.disk = disk;
         this.mergers = mergers;
         this.schema = schema;
         this.pieces = pieces;
@@ -96,7 +96,7 @@ final class TabletMerge {
     }
 
     private void continueAfter(CompletableFuture<?> step) {
-        Futures.addCallback(step, storage.getScheduler(), _ -> runNextStep(), result::completeExceptionally);
+        Futures.addCallback(step, disk.getEnvironment().scheduler(), _ -> runNextStep(), result::completeExceptionally);
     }
 
     private void addPiece(ByteBuffer bytes) {
@@ -109,7 +109,7 @@ final class TabletMerge {
 
     /// Returns one output, unless the decoded strings of `sources` need several merges.
     private CompletableFuture<List<Output>> mergeSources(List<? extends SegmentSource> sources) {
-        return storage.environment().workers().submit(WorkClass.BULK, () -> {
+        return disk.submitTask(WorkClass.BULK, () -> {
             List<Output> merged = new ArrayList<>();
             for (List<Segment> inputs : MergePlanner.partitionLoadSegments(sources)) {
                 long rowCount = mergers.mergeLoadSegments(schema, inputs, writer);

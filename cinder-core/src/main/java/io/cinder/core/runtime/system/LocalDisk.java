@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /// A directory of the local file system, locked against other processes while it is open. Thread-safe.
@@ -77,6 +78,11 @@ public final class LocalDisk implements Disk, Closeable {
                     .sorted()
                     .toList();
         }
+    }
+
+    @Override
+    public long getChangeStamp(String path) throws IOException {
+        return Files.getLastModifiedTime(resolvePath(path)).to(TimeUnit.NANOSECONDS);
     }
 
     @Override

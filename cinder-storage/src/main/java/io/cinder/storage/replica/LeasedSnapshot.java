@@ -3,44 +3,41 @@ package io.cinder.storage.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.storage.file.FileLease;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
-/// A snapshot that pins the files of its rowsets. It is created on the event loop; any thread may then use it.
-final class PinnedSnapshot implements TabletSnapshot {
-    private final LocalStorage storage;
+/// A snapshot that leases the files of its rowsets. It is created on the event loop; any thread may then use it.
+final class LeasedSnapshot implements TabletSnapshot {
+    private final RowsetVerifier verifier;
     private final Replica replica;
     private final long version;
     private final List<Rowset> rowsets;
-    private final AtomicBoolean closed = new AtomicBoolean();
+    private final FileLease lease;
 
-    PinnedSnapshot(LocalStorage storage, Replica replica, long version) {
+    LeasedSnapshot(RowsetVerifier verifier, Replica replica, long version) {
         checkState(
                 replica.getContiguousVersion() >= version,
                 "Read across a gap: tabletId=%s, version=%s",
                 replica.getTabletId(),
                 version);
-        this.storage = storage;
+        this.verifier = verifier;
         this.replica = replica;
         this.version = version;
-        this.rowsets = new ArrayList<>(replica.getSegmentCount());
-        for (Rowset rowset : replica.getRowsets()) {
-            if (rowset.getVersions().getMinVersion() <= version) {
-                rowset.pin();
-                rowsets.add(rowset);
-            }
-        }
+        this.rowsets = replica.getRowsets();
+        this.lease = replica.leaseRowsets();
     }
 
     @Override
     public List<SegmentSelection> openSegments() {
         List<SegmentSelection> opened = new ArrayList<>(rowsets.size());
         for (Rowset rowset : rowsets) {
-            for (SegmentSelection selection : openRowset(rowset)) {
-                opened.add(excludeLaterVersions(selection));
+            if (rowset.getVersions().getMinVersion() <= version) {
+                for (SegmentSelection selection : openRowset(rowset)) {
+                    opened.add(excludeLaterVersions(selection));
+                }
             }
         }
         return opened;
@@ -51,16 +48,14 @@ final class PinnedSnapshot implements TabletSnapshot {
         // Rowsets have disjoint versions, so any version of the selection identifies its rowset.
         for (Rowset rowset : rowsets) {
             if (rowset.getVersions().contains(selection.versions().getMinVersion())) {
-                verifyRowset(rowset);
+                verifier.reportSuspectRowset(replica, rowset);
             }
         }
     }
 
     @Override
     public void close() {
-        if (!closed.getAndSet(true)) {
-            rowsets.forEach(Rowset::unpin);
-        }
+        lease.close();
     }
 
     private List<SegmentSelection> openRowset(Rowset rowset) {
@@ -68,14 +63,10 @@ final class PinnedSnapshot implements TabletSnapshot {
             return rowset.openSegments();
         } catch (CinderException failure) {
             if (TabletSnapshot.isDamage(failure)) {
-                verifyRowset(rowset);
+                verifier.reportSuspectRowset(replica, rowset);
             }
             throw failure;
         }
-    }
-
-    private void verifyRowset(Rowset rowset) {
-        storage.getScheduler().execute(() -> storage.verifySuspectRowset(replica, rowset));
     }
 
     private SegmentSelection excludeLaterVersions(SegmentSelection selection) {

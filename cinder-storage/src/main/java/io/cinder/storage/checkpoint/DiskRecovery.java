@@ -1,0 +1,96 @@
+package io.cinder.storage.checkpoint;
+
+import io.cinder.core.id.TabletId;
+import io.cinder.storage.file.DataDirectory;
+import io.cinder.storage.file.DiskMonitor;
+import io.cinder.storage.file.MirroredFile;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.log.LogPosition;
+import io.cinder.storage.log.LoggedSegment;
+import io.cinder.storage.log.SegmentLog;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.store.StorageDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The checkpoint of one disk and the segment log after it, from which a node rebuilds its state. No segment is opened.
+
+record DiskRecovery(
+        StorageDisk disk, Checkpoint checkpoint, List<LoggedSegment> laterSegments, DiskMonitor.Space space) {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRecovery.class);
+
+    /// Reads the disk. It blocks.
+    ///
+    /// @param currentEpoch the epoch of a disk without a checkpoint, which holds no versions
+    static DiskRecovery readDisk(StorageDisk disk, MirroredFile<Checkpoint> file, int currentEpoch) throws IOException {
+        Optional<Checkpoint> recovered = file.recoverRecord();
+        if (recovered.isEmpty()) {
+            file.renameDamagedCopies();
+        }
+        DataDirectory directory = disk.getDirectory();
+        directory.open(recovered.map(Checkpoint::nextFileNumber).orElse(1L));
+        long nextFileNumber = directory.getNextFileNumber();
+        Checkpoint checkpoint = recovered.orElseGet(() -> new Checkpoint(
+                currentEpoch, nextFileNumber, LogPosition.atStartOf(0), List.of(), List.of(), nextFileNumber - 1));
+        return new DiskRecovery(
+                disk,
+                checkpoint,
+                SegmentLog.recoverSegments(directory, checkpoint.logPosition()),
+                disk.getMonitor().measureSpace());
+    }
+
+    int getEpoch() {
+        return checkpoint.epoch();
+    }
+
+    /// Fills the stores on the event loop, and puts the disk online.
+    void restoreState(ReplicaStore replicas, PendingStore pending) {
+        disk.getMonitor().updateSpace(space);
+        disk.markRecovered(checkpoint.epoch());
+        for (Checkpoint.ReplicaEntry entry : checkpoint.replicas()) {
+            Replica replica = replicas.getOrCreateReplica(entry.tabletId(), entry.tableId());
+            for (Checkpoint.RowsetEntry rowset : entry.rowsets()) {
+                findRowset(entry.tabletId(), rowset).ifPresent(found -> replicas.restoreRowset(replica, found));
+            }
+        }
+        for (Checkpoint.PendingEntry entry : checkpoint.pendingSegments()) {
+            entry.location()
+                    .findSegment(disk.getFileTable())
+                    .map(stored -> new LoggedSegment(entry.part(), entry.segmentIndex(), entry.rowCount(), stored))
+                    .ifPresent(pending::addSegment);
+        }
+        laterSegments.forEach(pending::addSegment);
+        disk.getLog().start(pending::addSegment);
+        LOG.info(
+                "Recovered disk={}: replicaCount={}, pendingSegmentCount={}, epoch={}",
+                disk.getName(),
+                checkpoint.replicas().size(),
+                checkpoint.pendingSegments().size() + laterSegments.size(),
+                checkpoint.epoch());
+    }
+
+    private Optional<Rowset> findRowset(TabletId tabletId, Checkpoint.RowsetEntry entry) {
+        VersionSet versions = VersionSet.fromArray(entry.versionRanges());
+        List<StoredSegment> segments = new ArrayList<>();
+        entry.segments()
+                .forEach(location -> location.findSegment(disk.getFileTable()).ifPresent(segments::add));
+        if (segments.size() == entry.segments().size()) {
+            return Optional.of(new Rowset(versions, entry.loadTransactionId(), segments));
+        }
+        LOG.error(
+                "Lost versions={} of tabletId={}: a file of disk={} is missing or truncated among locations={}",
+                versions,
+                tabletId,
+                disk.getName(),
+                entry.segments());
+        return Optional.empty();
+    }
+}

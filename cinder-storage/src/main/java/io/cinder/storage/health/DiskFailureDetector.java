@@ -1,0 +1,158 @@
+package io.cinder.storage.health;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.runtime.Cancellable;
+import io.cinder.core.runtime.Disk;
+import io.cinder.core.runtime.DiskFile;
+import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.storage.checkpoint.Checkpointer;
+import io.cinder.storage.checkpoint.StorageRecovery;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.StorageDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Takes a disk that fails or hangs out of service, so that repair rebuilds its replicas on the node's other disks. It
+/// belongs to the event loop, and runs only on a node with several disks.
+///
+/// Nothing is deleted, so a wrong decision only causes copying. A disk is never failed unless another one works, and
+/// time is counted in probe intervals, so neither a paused process nor a stalled machine fails one.
+
+public final class DiskFailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskFailureDetector.class);
+    private static final String PROBE_PATH = "probe";
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
+
+    /// A disk changes its state after this many intervals in a row contradict it. The stalls of a saturated disk are
+    /// shorter.
+    private static final int INTERVAL_COUNT = 4;
+
+    private final Scheduler scheduler;
+    private final ReplicaStore replicas;
+    private final Checkpointer checkpointer;
+    private final StorageRecovery recovery;
+    private final List<Probe> probes;
+    private Cancellable timer = () -> {};
+
+    private static final class Probe {
+        final StorageDisk disk;
+        boolean running;
+        boolean succeeded;
+        int contradictingCount;
+
+        Probe(StorageDisk disk) {
+            this.disk = disk;
+        }
+    }
+
+    public DiskFailureDetector(
+            Scheduler scheduler,
+            List<StorageDisk> disks,
+            ReplicaStore replicas,
+            Checkpointer checkpointer,
+            StorageRecovery recovery) {
+        this.scheduler = scheduler;
+        this.replicas = replicas;
+        this.checkpointer = checkpointer;
+        this.recovery = recovery;
+        this.probes = new ArrayList<>(Lists.transform(disks, Probe::new));
+    }
+
+    public void start() {
+        if (probes.size() > 1) {
+            startProbes();
+        }
+    }
+
+    public void stop() {
+        timer.cancel();
+    }
+
+    private void startProbes() {
+        timer = scheduler.schedule(PROBE_INTERVAL, () -> {
+            List.copyOf(probes).forEach(this::updateState);
+            startProbes();
+        });
+        for (Probe probe : probes) {
+            probe.succeeded = false;
+            if (!probe.running) {
+                startProbe(probe);
+            }
+        }
+    }
+
+    private void startProbe(Probe probe) {
+        probe.running = true;
+        Environment environment = probe.disk.getEnvironment();
+        Futures.addCallback(
+                environment.workers().submit(WorkClass.LOG_IO, () -> {
+                    writeProbeFile(environment.disk());
+                    return probe;
+                }),
+                scheduler,
+                _ -> {
+                    probe.running = false;
+                    probe.succeeded = true;
+                },
+                failure -> {
+                    probe.running = false;
+                    probe.disk.getMonitor().reportFailure("write the probe file", failure);
+                });
+    }
+
+    /// Overwrites one byte, which a full disk can do too.
+    private static void writeProbeFile(Disk disk) throws IOException {
+        disk.createDirectories("");
+        try (DiskFile file = disk.exists(PROBE_PATH) ? disk.openFile(PROBE_PATH) : disk.createFile(PROBE_PATH)) {
+            file.writeFully(0, ByteBuffer.allocate(1));
+            file.sync();
+        }
+    }
+
+    private boolean isWorking(Probe probe) {
+        return switch (probe.disk.getState()) {
+            // A disk with many files may take long to read, so only errors count against it.
+            case UNRECOVERED -> recovery.hasRead(probe.disk) || (probe.succeeded && !recovery.isFailing(probe.disk));
+            // Without its checkpoints, the node could report no version of any disk as durable.
+            case ONLINE -> probe.succeeded && !checkpointer.isFailing(probe.disk);
+            case FAILED -> false;
+        };
+    }
+
+    private void updateState(Probe probe) {
+        StorageDisk disk = probe.disk;
+        boolean contradicts = disk.getState() == StorageDisk.State.FAILED
+                ? probe.succeeded
+                : !isWorking(probe) && probes.stream().anyMatch(this::isWorking);
+        probe.contradictingCount = contradicts ? probe.contradictingCount + 1 : 0;
+        if (probe.contradictingCount < INTERVAL_COUNT) {
+            return;
+        }
+        probe.contradictingCount = 0;
+        switch (disk.getState()) {
+            case UNRECOVERED -> {
+                LOG.error("Starting without disk={}; restart the node once it is repaired or replaced", disk.getName());
+                probes.remove(probe);
+                recovery.excludeDisk(disk);
+            }
+            case ONLINE -> {
+                LOG.error("disk={} has failed; its replicas will be rebuilt on the other disks", disk.getName());
+                disk.markFailed();
+                replicas.maskUnavailableRowsets(replicas.getReplicas());
+            }
+            case FAILED -> {
+                LOG.warn("disk={} works again", disk.getName());
+                disk.markOnline();
+                replicas.unmaskRowsets(disk);
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.cinder.storage.repair;
+
+import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.storage.file.DataFile;
+import io.cinder.storage.file.StoredSegment;
+
+/// Names stored segments in messages. A peer only passes a location back, within one incarnation of this node.
+
+final class SegmentLocations {
+    /// Each disk numbers its own files, so the high bits hold the index of the disk.
+    private static final int FILE_NUMBER_BITS = 48;
+
+    private SegmentLocations() {}
+
+    static FetchVersions.SegmentLocation locateSegment(StoredSegment segment) {
+        DataFile file = segment.getFile();
+        return new FetchVersions.SegmentLocation(
+                ((long) file.getDiskIndex() << FILE_NUMBER_BITS) | file.getNumber(),
+                segment.getFileOffset(),
+                segment.getSizeBytes());
+    }
+}
