@@ -10,6 +10,8 @@ import io.cinder.coordinator.consensus.GroupSettings;
 import io.cinder.coordinator.consensus.RaftReplicatedLog;
 import io.cinder.coordinator.store.RocksDbStore;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.system.LocalDisk;
 import io.cinder.protocol.coordinator.JoinWithCurrentDisk;
@@ -65,7 +67,7 @@ public final class CoordinatorServer {
                 options.tls.loadContexts(InetAddress.getByName(options.host)));
         var result = new CompletableFuture<Empty>();
         try (var scheduler = new NettyScheduler(result::completeExceptionally);
-                var transport = new NettyTransport(scheduler, config)) {
+                var transport = new NettyTransport(scheduler, config, new MemoryBudget(MemoryPolicy.JVM))) {
             scheduler.execute(() -> Futures.addCallback(
                     new TransportRpc(scheduler, transport, new SecureRandom())
                             .call(address, new JoinWithCurrentDisk(), JOIN_TIMEOUT),

@@ -116,7 +116,7 @@ public final class NodeServer {
 
     private void startServices() throws IOException {
         if (options.warmUp) {
-            RequestPathWarmUp.exerciseHttpServer(process.authenticator, process.statementBudget);
+            RequestPathWarmUp.exerciseHttpServer(process.authenticator, process.clientMemory);
         }
 
         StatementService statements = createStatementService();
@@ -127,7 +127,7 @@ public final class NodeServer {
                 process.getTlsSocketFactory(),
                 statements,
                 process.authenticator,
-                process.statementBudget));
+                process.clientMemory));
         HttpServer httpServer = process.startHttpServer();
         process.closeOnStop(() -> httpServer.drainRequests(Duration.ofSeconds(options.drainTimeoutSeconds)));
         LOG.info("{} is ready on httpPort={} and mysqlPort={}", options.name, options.getHttpPort(), options.mysqlPort);

@@ -7,7 +7,7 @@ import com.google.common.reflect.ClassPath;
 import com.google.common.reflect.Reflection;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
-import io.cinder.server.memory.StatementBudget;
+import io.cinder.server.memory.ClientMemory;
 import io.cinder.server.security.Authenticator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,10 +44,10 @@ final class RequestPathWarmUp {
     }
 
     /// Gets a JSON error from a temporary server, which has no routes.
-    static void exerciseHttpServer(Authenticator authenticator, StatementBudget budget) throws IOException {
+    static void exerciseHttpServer(Authenticator authenticator, ClientMemory memory) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         try (var server =
-                        new HttpServer(new InetSocketAddress(loopback, 0), null, new Router(), authenticator, budget);
+                        new HttpServer(new InetSocketAddress(loopback, 0), null, new Router(), authenticator, memory);
                 var socket = new Socket(loopback, server.getPort())) {
             socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
             checkState(socket.getInputStream().read() >= 0, "The warm-up request got no response");

@@ -22,10 +22,10 @@ import io.cinder.protocol.transport.TransportConfig;
 import io.cinder.server.config.ServerOptions;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
-import io.cinder.server.memory.StatementBudget;
+import io.cinder.server.memory.ClientMemory;
+import io.cinder.server.memory.MemoryMetrics;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.CachingAccountDirectory;
-import io.cinder.server.sql.SessionVariables;
 import io.netty.handler.ssl.JdkSslContext;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -60,7 +60,7 @@ final class ServerProcess {
     private static final Duration STOP_ACTION_TIMEOUT = Duration.ofSeconds(5);
 
     final PrometheusRegistry registry = new PrometheusRegistry();
-    final StatementBudget statementBudget = StatementBudget.createForHeap(SessionVariables.MAX_STATEMENT_BYTES);
+    final ClientMemory clientMemory;
     final Router router = new Router();
     final Environment environment;
     final Rpc rpc;
@@ -102,13 +102,17 @@ final class ServerProcess {
                 InstantSource.system(),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 new MemoryBudget(MemoryPolicy.JVM));
-        transport =
-                new NettyTransport(scheduler, new TransportConfig(address, options.host, options.clusterSecret, tls));
+        transport = new NettyTransport(
+                scheduler,
+                new TransportConfig(address, options.host, options.clusterSecret, tls),
+                environment.memory());
+        clientMemory = ClientMemory.createIn(environment.memory());
         rpc = createOnEventLoop(() -> new TransportRpc(scheduler, transport, environment.random()));
         coordinator = createOnEventLoop(
                 () -> new RetryingCoordinatorClient(environment, rpc, List.copyOf(options.coordinators.values())));
         authenticator = new Authenticator(
                 options.rootPasswordHash, options.clusterSecret, new CachingAccountDirectory(scheduler, coordinator));
+        MemoryMetrics.registerGauges(environment.memory(), registry);
         JvmMetrics.builder().register(registry);
     }
 
@@ -176,7 +180,7 @@ final class ServerProcess {
                 tls.map(TransportConfig.Tls::serverContext).orElse(null),
                 router,
                 authenticator,
-                statementBudget));
+                clientMemory));
     }
 
     InetSocketAddress getListenAddress(int port) {

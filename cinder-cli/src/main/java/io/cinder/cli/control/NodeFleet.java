@@ -54,8 +54,9 @@ public final class NodeFleet implements Closeable {
                 .getAddresses()
                 .subList(0, nodeCount)) {
             NettyScheduler scheduler = schedulers.get(starts.size() % eventLoopCount);
+            var memory = new MemoryBudget(MemoryPolicy.JVM);
             var transport = new NettyTransport(
-                    scheduler, new TransportConfig(address, address.host(), clusterSecret, Optional.empty()));
+                    scheduler, new TransportConfig(address, address.host(), clusterSecret, Optional.empty()), memory);
             resources.<Closeable>register(transport::close);
             transport.start();
             var environment = new Environment(
@@ -64,7 +65,7 @@ public final class NodeFleet implements Closeable {
                     disk,
                     InstantSource.system(),
                     new SplittableRandom(),
-                    new MemoryBudget(MemoryPolicy.JVM));
+                    memory);
             String name = "node-" + (starts.size() + 1);
             starts.add(Futures.callOnEventLoop(
                     scheduler,

@@ -5,13 +5,12 @@ package io.cinder.core.memory;
 /// A share can always get its guarantee. Up to its limit, it competes with the others for the part of the budget that
 /// is guaranteed to none.
 public enum MemoryShare {
-    /// Pushes on their loader: input, decompressors, workspaces, and segments until the last replica has answered.
+    /// Pushes and Kafka batches on their loader: input, workspaces, and segments until the last replica has answered.
     LOAD(20, 35),
     /// Prepared parts on their replica, until they are in its log.
     LOG_QUEUE(3, 12),
     FILE_LOAD(3, 20),
-    /// Records that were fetched from Kafka and have not entered a load.
-    EVENT_LOG(1, 1),
+
     /// The inputs of running merges, with their copies.
     COMPACTION(6, 24),
     /// Queries that the node has received, and scans that it runs for any node.
@@ -19,9 +18,9 @@ public enum MemoryShare {
     /// Statement text, with its tokens and syntax trees.
     STATEMENT(2, 22),
     /// The headers and socket buffers of HTTP and MySQL clients.
-    CONNECTION(2, 10),
+    CONNECTION(3, 10),
     /// Frames that are being sent to other processes, or received from them.
-    TRANSPORT(2, 22),
+    TRANSPORT(2, 12),
     /// The newest log files.
     LOG_CACHE(8, 8),
     /// Segment footers. Usage above the guarantee needs a [MemoryPool.Reclaimer].

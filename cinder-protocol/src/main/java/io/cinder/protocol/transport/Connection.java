@@ -9,7 +9,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /// About a quarter of a millisecond of copying, after which other connections and tasks run.
     private static final int MAX_CHUNKS_PER_FLUSH = 2;
+
+    private static final long MEMORY_RETRY_MILLIS = 2;
 
     interface Observer {
         void onAccepted(Route route, Connection connection);
@@ -45,8 +49,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final Handshake handshake;
     private final Observer observer;
-    private final FrameReader reader = new FrameReader();
-    private final SendQueue sendQueue = new SendQueue();
+    private final FrameReader reader;
+    private final SendQueue sendQueue;
+
+    /// The reads that follow the length of a frame that waits for memory.
+    private final Queue<ByteBuf> unreadInput = new ArrayDeque<>();
+
     private State state;
     private @Nullable Route route;
     private @Nullable Channel channel;
@@ -54,7 +62,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean flushPending;
 
     /// @param route null for an accepted connection, which learns it from the handshake
-    Connection(@Nullable Route route, Handshake handshake, Observer observer) {
+    Connection(@Nullable Route route, Handshake handshake, FrameReader reader, SendQueue sendQueue, Observer observer) {
+        this.reader = reader;
+        this.sendQueue = sendQueue;
         this.route = route;
         this.handshake = handshake;
         this.observer = observer;
@@ -76,6 +86,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         state = State.CLOSED;
         cancelHandshakeTimer();
+        sendQueue.close();
+        reader.releaseFrame();
+        unreadInput.forEach(ByteBuf::release);
+        unreadInput.clear();
         if (channel != null) {
             var _ = channel.close();
         }
@@ -94,13 +108,36 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
-        while (input.isReadable() && state != State.CLOSED) {
-            byte[] frame = reader.readFrame(
-                    input, state == State.OPEN ? Transport.MAX_FRAME_BYTES : Handshake.MAX_FRAME_BYTES);
-            if (frame != null) {
-                handleFrame(context, frame);
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        if (state != State.CLOSED) {
+            unreadInput.add(input.retain());
+            if (unreadInput.size() == 1) {
+                readFrames(context);
             }
+        }
+    }
+
+    private void readFrames(ChannelHandlerContext context) {
+        try {
+            while (!unreadInput.isEmpty()) {
+                ByteBuf input = unreadInput.element();
+                byte[] frame = reader.readFrame(
+                        input, state == State.OPEN ? Transport.MAX_FRAME_BYTES : Handshake.MAX_FRAME_BYTES);
+                if (frame != null) {
+                    handleFrame(context, frame);
+                } else if (input.isReadable()) {
+                    var _ = context.executor()
+                            .schedule(() -> readFrames(context), MEMORY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                    break;
+                } else {
+                    unreadInput.remove().release();
+                }
+            }
+            if (state != State.CLOSED) {
+                context.channel().config().setAutoRead(unreadInput.isEmpty());
+            }
+        } catch (IOException | RuntimeException failure) {
+            exceptionCaught(context, failure);
         }
     }
 

@@ -9,11 +9,18 @@ import org.jspecify.annotations.Nullable;
 /// Each byte is copied once, into the array that the listener gets. Netty's frame decoder would first accumulate the
 /// frame in a growing native buffer.
 final class FrameReader {
+    private final ReceiveBudget budget;
     private int lengthBytes;
     private int filledBytes;
     private byte @Nullable [] frame;
 
-    /// Consumes `input` up to the end of the next frame. Returns that frame, or null if `input` ended first.
+    FrameReader(ReceiveBudget budget) {
+        this.budget = budget;
+    }
+
+    /// Consumes `input` up to the end of the next frame, and returns that frame. Returns null if `input` ended first,
+    /// or
+    /// if the frame must wait for memory, in which case `input` may still be readable.
     byte @Nullable [] readFrame(ByteBuf input, int maxFrameBytes) throws ProtocolException {
         if (frame == null) {
             for (; filledBytes < Integer.BYTES; filledBytes++) {
@@ -26,6 +33,9 @@ final class FrameReader {
                 throw new ProtocolException(
                         "Frame lengthBytes=%d is outside 0..%d".formatted(lengthBytes, maxFrameBytes));
             }
+            if (!budget.tryStartFrame(lengthBytes)) {
+                return null;
+            }
             frame = new byte[lengthBytes];
             filledBytes = 0;
         }
@@ -33,11 +43,19 @@ final class FrameReader {
         input.readBytes(frame, filledBytes, byteCount);
         filledBytes += byteCount;
         if (filledBytes < lengthBytes) {
+            budget.recordProgress(lengthBytes);
             return null;
         }
         byte[] completeFrame = frame;
-        frame = null;
-        filledBytes = 0;
+        releaseFrame();
         return completeFrame;
+    }
+
+    void releaseFrame() {
+        if (frame != null) {
+            budget.endFrame(lengthBytes);
+            frame = null;
+            filledBytes = 0;
+        }
     }
 }

@@ -1,5 +1,9 @@
 package io.cinder.protocol.transport;
 
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -46,20 +50,35 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /// About half a millisecond of copying, after which other connections and tasks run.
     private static final int MAX_READS_PER_POLL = 4;
 
+    /// What an accepted connection may hold before its peer has proved that it is a member.
+    private static final int HANDSHAKE_BYTES = 4 << 10;
+
+    private static final int TLS_HANDSHAKE_BYTES = 64 << 10;
+
     private final NettyScheduler scheduler;
     private final TransportConfig config;
     private final ChannelGroup channels;
     private final ReceiveQueue controlQueue;
+    private final ReceiveBudget receiveBudget;
+    private final MemoryPool sendPool;
+    private final MemoryPool handshakePool;
+    private final Map<Connection, MemoryReservation> handshakes = new HashMap<>();
     private final SecureRandom random = new SecureRandom();
     private final Map<Route, Connection> connections = new HashMap<>();
     private final Connection.Observer observer = new ConnectionObserver();
     private @Nullable Listener listener;
     private volatile boolean closed;
 
-    public NettyTransport(NettyScheduler scheduler, TransportConfig config) {
+    public NettyTransport(NettyScheduler scheduler, TransportConfig config, MemoryBudget memory) {
         this.scheduler = scheduler;
         this.config = config;
-        controlQueue = new ReceiveQueue(scheduler);
+        MemoryPool share = memory.getPool(MemoryShare.TRANSPORT);
+        long guaranteedBytes = share.getGuaranteedBytes();
+        MemoryPool receivePool = share.createChild("receive", guaranteedBytes / 2, share.getLimitBytes());
+        sendPool = share.createChild("send", guaranteedBytes / 4, share.getLimitBytes());
+        handshakePool = share.createChild("handshake", guaranteedBytes / 4, share.getLimitBytes() / 2);
+        receiveBudget = new ReceiveBudget(receivePool, scheduler::getNanoTime);
+        controlQueue = new ReceiveQueue(scheduler, receivePool);
         channels = new DefaultChannelGroup(scheduler.getEventLoop(), true);
     }
 
@@ -106,13 +125,37 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
+        MemoryReservation memory = handshakePool.openReservation("a handshake");
+        if (!memory.tryAddBytes(config.tls().isPresent() ? TLS_HANDSHAKE_BYTES : HANDSHAKE_BYTES)) {
+            var _ = channel.close();
+            return;
+        }
+        Connection connection = createConnection(null);
+        handshakes.put(connection, memory);
+        var _ = channel.closeFuture().addListener(_ -> endHandshake(connection));
         config.tls()
                 .ifPresent(tls -> channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc())));
-        channel.pipeline().addLast(new Connection(null, new Handshake(config, random), observer));
+        channel.pipeline().addLast(connection);
+    }
+
+    private void endHandshake(Connection connection) {
+        MemoryReservation memory = handshakes.remove(connection);
+        if (memory != null) {
+            memory.close();
+        }
+    }
+
+    private Connection createConnection(@Nullable Route route) {
+        return new Connection(
+                route,
+                new Handshake(config, random),
+                new FrameReader(receiveBudget),
+                new SendQueue(sendPool, scheduler::getNanoTime),
+                observer);
     }
 
     private Connection openConnection(Route route) {
-        var connection = new Connection(route, new Handshake(config, random), observer);
+        Connection connection = createConnection(route);
         // Name resolution blocks.
         Thread.startVirtualThread(() -> {
             var address =
@@ -187,6 +230,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final class ConnectionObserver implements Connection.Observer {
         @Override
         public void onAccepted(Route route, Connection connection) {
+            endHandshake(connection);
             connections.put(route, connection);
         }
 

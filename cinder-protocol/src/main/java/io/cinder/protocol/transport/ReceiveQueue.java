@@ -1,5 +1,7 @@
 package io.cinder.protocol.transport;
 
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -20,17 +22,18 @@ final class ReceiveQueue {
 
     private final NettyScheduler scheduler;
     private final Queue<Delivery> deliveries = new ArrayDeque<>();
-    private long queuedBytes;
+    private final MemoryReservation memory;
     private boolean sliceScheduled;
 
-    ReceiveQueue(NettyScheduler scheduler) {
+    ReceiveQueue(NettyScheduler scheduler, MemoryPool pool) {
+        this.memory = pool.openReservation("received frames");
         this.scheduler = scheduler;
     }
 
     void addDelivery(int sizeBytes, Runnable handler) {
         deliveries.add(new Delivery(sizeBytes, handler));
-        queuedBytes += sizeBytes;
-        while (queuedBytes > MAX_QUEUED_BYTES) {
+        memory.forceAddBytes(sizeBytes);
+        while (memory.getSizeBytes() > MAX_QUEUED_BYTES) {
             runNextDelivery();
         }
         if (!sliceScheduled) {
@@ -53,7 +56,7 @@ final class ReceiveQueue {
 
     private void runNextDelivery() {
         Delivery delivery = deliveries.remove();
-        queuedBytes -= delivery.sizeBytes();
+        memory.addBytes(-delivery.sizeBytes());
         scheduler.runTask(delivery.handler());
     }
 }

@@ -2,12 +2,16 @@ package io.cinder.protocol.transport;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /// The frames that wait for one socket, in the format of [FrameReader]. Runs on the event loop.
 ///
@@ -23,8 +27,24 @@ final class SendQueue {
     /// Holds one node's share of a 1 MB push, and fits the processor's L2 cache, from which the kernel then copies it.
     static final int CHUNK_BYTES = 256 << 10;
 
+    /// For this long, senders still wait for their frames and hold budget for the same bytes, so a full pool drops
+    /// none.
+    private static final long SENDER_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
+    private final MemoryReservation memory;
+    private final LongSupplier nanoClock;
     private long queuedBytes;
+
+    /// What remains of the bytes that were queued at `markNanos`, which measures the delay of the queue.
+    private long unsentMarkedBytes;
+
+    private long markNanos;
+
+    SendQueue(MemoryPool pool, LongSupplier nanoClock) {
+        this.memory = pool.openReservation("a send queue");
+        this.nanoClock = nanoClock;
+    }
 
     /// Returns false, and adds nothing, if the queue is full.
     boolean offerFrame(List<ByteBuffer> parts) {
@@ -37,7 +57,9 @@ final class SendQueue {
                 "frameBytes=%s exceeds maxFrameBytes=%s",
                 frameBytes,
                 Transport.MAX_FRAME_BYTES);
-        if (queuedBytes + frameBytes > MAX_QUEUED_BYTES || buffers.size() >= MAX_BUFFER_COUNT) {
+        if (queuedBytes + frameBytes > MAX_QUEUED_BYTES
+                || buffers.size() >= MAX_BUFFER_COUNT
+                || !tryChargeBytes(Integer.BYTES + frameBytes)) {
             return false;
         }
         buffers.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, (int) frameBytes));
@@ -67,6 +89,27 @@ final class SendQueue {
             chunk.writeBytes(buffer);
         }
         queuedBytes -= chunkBytes;
+        memory.addBytes(-chunkBytes);
+        unsentMarkedBytes -= chunkBytes;
         return chunk;
+    }
+
+    void close() {
+        buffers.clear();
+        queuedBytes = 0;
+        memory.close();
+    }
+
+    private boolean tryChargeBytes(long sizeBytes) {
+        long nowNanos = nanoClock.getAsLong();
+        if (unsentMarkedBytes <= 0) {
+            markNanos = nowNanos;
+            unsentMarkedBytes = queuedBytes + sizeBytes;
+        }
+        if (nowNanos - markNanos >= SENDER_WAIT_NANOS) {
+            return memory.tryAddBytes(sizeBytes);
+        }
+        memory.forceAddBytes(sizeBytes);
+        return true;
     }
 }

@@ -3,6 +3,10 @@ package io.cinder.protocol.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryPool;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -17,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,11 +86,59 @@ class NettyTransportTest {
 
     @Test
     void dropsFrameWhenSendQueueIsFull() {
-        var queue = new SendQueue();
+        var queue = new SendQueue(MemoryPool.createRoot("send", 1 << 30), () -> 0);
         List<ByteBuffer> frame = Collections.nCopies(100, ByteBuffer.allocate(1 << 20));
         assertThat(queue.offerFrame(frame)).isTrue();
         assertThat(queue.offerFrame(frame)).isTrue();
         assertThat(queue.offerFrame(frame)).isFalse();
+    }
+
+    @Test
+    void dropsFrameBeyondThePoolOnlyFromDelayedQueue() {
+        var nowNanos = new AtomicLong();
+        MemoryPool pool = MemoryPool.createRoot("send", 1_500);
+        var stalled = new SendQueue(pool, nowNanos::get);
+        var healthy = new SendQueue(pool, nowNanos::get);
+        List<ByteBuffer> frame = List.of(ByteBuffer.allocate(1_000));
+        assertThat(stalled.offerFrame(frame)).isTrue();
+        nowNanos.set(TimeUnit.SECONDS.toNanos(2));
+
+        assertThat(stalled.offerFrame(frame)).isFalse();
+        assertThat(healthy.offerFrame(frame)).isTrue();
+        stalled.close();
+        healthy.removeChunk(UnpooledByteBufAllocator.DEFAULT).release();
+        assertThat(pool.describeReservations()).isEmpty();
+    }
+
+    @Test
+    void startsFrameBeyondThePoolOnlyWhileNoOtherAdvances() {
+        var nowNanos = new AtomicLong();
+        var budget = new ReceiveBudget(MemoryPool.createRoot("receive", 1 << 20), nowNanos::get);
+        assertThat(budget.tryStartFrame(1 << 20)).isTrue();
+        assertThat(budget.tryStartFrame(1 << 20)).isFalse();
+
+        nowNanos.set(TimeUnit.SECONDS.toNanos(1));
+        assertThat(budget.tryStartFrame(1 << 20)).as("beside a paused sender").isTrue();
+        assertThat(budget.tryStartFrame(1 << 20)).isFalse();
+        budget.endFrame(1 << 20);
+        assertThat(budget.tryStartFrame(1 << 20)).isTrue();
+    }
+
+    @Test
+    void deliversConcurrentFramesThatExceedTheReceiversMemory() throws Exception {
+        var server = new Peer("secret");
+        server.transport.start();
+        byte[] frame = new byte[6 << 20];
+        new Random(1).nextBytes(frame);
+        List<Peer> clients = List.of(new Peer("secret"), new Peer("secret"), new Peer("secret"));
+
+        clients.forEach(client -> client.sendFrame(server.address, frame));
+
+        assertThat(List.of(server.events.take(), server.events.take(), server.events.take()))
+                .containsExactlyInAnyOrderElementsOf(clients.stream()
+                        .map(client -> new Received(client.address, ByteBuffer.wrap(frame)))
+                        .toList());
+        server.memory.checkNoLeaks();
     }
 
     @Test
@@ -107,6 +160,7 @@ class NettyTransportTest {
 
     private final class Peer implements Transport.Listener {
         final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        final MemoryBudget memory = new MemoryBudget(new MemoryPolicy(64 << 20));
         final Address address;
         final NettyTransport transport;
 
@@ -115,7 +169,7 @@ class NettyTransportTest {
                 address = new Address(LOOPBACK.getHostAddress(), socket.getLocalPort());
             }
             transport = new NettyTransport(
-                    scheduler, new TransportConfig(address, address.host(), clusterSecret, Optional.empty()));
+                    scheduler, new TransportConfig(address, address.host(), clusterSecret, Optional.empty()), memory);
             transport.setListener(this);
         }
 

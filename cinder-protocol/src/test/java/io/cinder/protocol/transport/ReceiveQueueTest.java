@@ -3,6 +3,7 @@ package io.cinder.protocol.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.cinder.core.memory.MemoryPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class ReceiveQueueTest {
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     private final NettyScheduler scheduler = new NettyScheduler(events::add);
-    private final ReceiveQueue queue = new ReceiveQueue(scheduler);
+    private final ReceiveQueue queue = new ReceiveQueue(scheduler, MemoryPool.createRoot("receive", 1 << 30));
 
     @AfterEach
     void stopScheduler() {

@@ -13,7 +13,7 @@ final class BodyCollector implements BodyListener {
     private final int maxBodyBytes;
     private final StatementBudget.Reservation reservation;
     private final Runnable handler;
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private ByteArrayOutputStream body = new ByteArrayOutputStream();
 
     /// `handler` runs on a virtual thread once the body is complete.
     BodyCollector(HttpExchange exchange, int maxBodyBytes, StatementBudget budget, Runnable handler) {
@@ -43,6 +43,7 @@ final class BodyCollector implements BodyListener {
     @Override
     public void onEnd() {
         exchange.setBody(body.toByteArray());
+        body = new ByteArrayOutputStream(0);
         Thread.startVirtualThread(() -> {
             try (reservation) {
                 handler.run();

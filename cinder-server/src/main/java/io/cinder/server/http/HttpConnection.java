@@ -13,6 +13,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -44,6 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final SocketChannel channel;
     private final RequestDispatcher dispatcher;
+    private final ConnectionMemory memory;
     private final String clientAddress;
     private final Deque<HttpObject> inbound = new ArrayDeque<>();
     /// Volatile for [#isIdle].
@@ -60,7 +62,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean delivering;
     private boolean disconnected;
 
-    HttpConnection(SocketChannel channel, RequestDispatcher dispatcher) {
+    HttpConnection(SocketChannel channel, RequestDispatcher dispatcher, ConnectionMemory memory) {
+        this.memory = memory;
         this.channel = channel;
         this.dispatcher = dispatcher;
         this.clientAddress = NetUtil.toSocketAddressString(channel.remoteAddress());
@@ -79,10 +82,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return current == null;
     }
 
+    boolean isAnsweringHead() {
+        return requireNonNull(current).request.method().equals(HttpMethod.HEAD);
+    }
+
+    int getMaxReadBytes() {
+        return memory.getMaxReadBytes(!bodyEnded && hasConsumer() && !isPaused());
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        updateMemory();
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         inbound.add((HttpObject) message);
+        memory.recordQueuedMessage(inbound.getLast());
         deliverMessages();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        updateMemory();
     }
 
     @Override
@@ -101,8 +123,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         if (exchange != null) {
             exchange.notifyDisconnect();
-            deliverMessages();
         }
+        deliverMessages();
     }
 
     @Override
@@ -113,8 +135,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
             }
         }
-        boolean waitsForClient = current == null || (bodyListener instanceof BodyCollector && !bodyEnded);
-        if (event instanceof IdleStateEvent && waitsForClient) {
+
+        if (event instanceof IdleStateEvent && waitsForClient()) {
             closeChannel();
         }
     }
@@ -183,7 +205,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         endResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
     }
 
-    void closeChannel() {
+    /// Ends the exchange without completing its response.
+    void abortResponse() {
+        keepAlive = false;
+        requireNonNull(current).notifyDisconnect();
+        ChannelFuture closing = channel.close();
+        if (responseEnd == null) {
+            endResponse(closing);
+        }
+    }
+
+    private void closeChannel() {
         channel.close();
     }
 
@@ -195,6 +227,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             discardTimer = channel.eventLoop()
                     .schedule(this::closeChannel, HttpLimits.DISCARD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         }
+        lastWrite.addListener(_ -> deliverMessages());
         deliverMessages();
     }
 
@@ -219,6 +252,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (!disconnected) {
             channel.config().setAutoRead(inbound.isEmpty());
         }
+        updateMemory();
+    }
+
+    /// A request that continues after its client has gone keeps its memory until it ends.
+    private void updateMemory() {
+        if (inbound.isEmpty()) {
+            memory.recordEmptyQueue();
+        }
+        if (current == null && !channel.isActive()) {
+            memory.close();
+        } else if (!memory.tryUpdate(current != null, waitsForClient())) {
+            closeChannel();
+        }
+    }
+
+    private boolean waitsForClient() {
+        return current == null || responseEnd != null || (bodyListener instanceof BodyCollector && !bodyEnded);
+    }
+
+    private boolean hasConsumer() {
+        return bodyListener != null || responseEnd != null;
     }
 
     /// Takes one step, and returns false if none is possible.
@@ -229,12 +283,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (bodyEnded) {
             return finishExchange();
         }
-        boolean hasConsumer = bodyListener != null || responseEnd != null;
-        if (hasConsumer && inbound.isEmpty() && disconnected) {
+        if (hasConsumer() && inbound.isEmpty() && disconnected) {
             endBody(BodyListener::onTruncated);
             return true;
         }
-        if (!hasConsumer || inbound.isEmpty() || isPaused()) {
+        if (!hasConsumer() || inbound.isEmpty() || isPaused()) {
             return false;
         }
         deliverContent((HttpContent) inbound.element());
@@ -292,8 +345,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /// Waits for the write, so that a client that reads nothing cannot accumulate responses.
     private boolean finishExchange() {
-        if (responseEnd == null) {
+        if (responseEnd == null || !responseEnd.isDone()) {
             return false;
         }
         if (!keepAlive) {

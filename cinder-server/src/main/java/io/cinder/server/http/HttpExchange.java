@@ -191,7 +191,7 @@ public final class HttpExchange {
 
     /// Closes the connection, which tells the client that a partly sent response is incomplete.
     public void abortResponse() {
-        connection.runIfCurrent(this, connection::closeChannel);
+        connection.runIfCurrent(this, connection::abortResponse);
     }
 
     void setPathParameters(Map<String, String> pathParameters) {

@@ -4,18 +4,18 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.transport.Sockets;
-import io.cinder.server.memory.StatementBudget;
+import io.cinder.server.memory.ClientMemory;
+import io.cinder.server.memory.ConnectionBudget;
 import io.cinder.server.security.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
@@ -32,6 +32,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int CORES_PER_IO_THREAD = 4;
 
     private final RequestDispatcher dispatcher;
+    private final ConnectionBudget connectionBudget;
     private final @Nullable SslContext tlsContext;
     private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
     private final EventLoopGroup ioThreads = Sockets.createEventLoopGroup(
@@ -44,17 +45,15 @@ public final class HttpServer implements AutoCloseable {
             @Nullable SslContext tlsContext,
             Router router,
             Authenticator authenticator,
-            StatementBudget budget) {
-        this.dispatcher = new RequestDispatcher(router, authenticator, budget);
+            ClientMemory memory) {
+        this.connectionBudget = memory.connections();
+        this.dispatcher = new RequestDispatcher(router, authenticator, memory.requests());
         this.tlsContext = tlsContext;
         ChannelFuture bind = new ServerBootstrap()
                 .group(ioThreads)
                 .channel(Sockets.getServerChannelClass())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, HttpLimits.MAX_READ_BYTES))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -83,19 +82,25 @@ public final class HttpServer implements AutoCloseable {
             channel.close();
             return;
         }
-        var connection = new HttpConnection(channel, dispatcher);
-        connections.add(connection);
-        channel.closeFuture().addListener(_ -> connections.remove(connection));
+
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
-        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
-                .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
-                .setMaxChunkSize(HttpLimits.MAX_READ_BYTES);
+        var decoder = new RequestDecoder();
+        var connection =
+                new HttpConnection(channel, dispatcher, new ConnectionMemory(channel, decoder, connectionBudget));
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        channel.config().setRecvByteBufAllocator(new CappedReadAllocator(connection::getMaxReadBytes));
+        var encoder = new HttpResponseEncoder() {
+            @Override
+            protected boolean isContentAlwaysEmpty(HttpResponse response) {
+                return connection.isAnsweringHead() || super.isContentAlwaysEmpty(response);
+            }
+        };
         channel.pipeline()
                 .addLast(new IdleStateHandler(0, 0, HttpLimits.IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-                .addLast(new HttpServerCodec(decoderConfig))
+                .addLast(decoder, encoder)
                 .addLast(connection);
     }
 

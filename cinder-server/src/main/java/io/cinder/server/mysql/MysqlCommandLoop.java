@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.ResultColumn;
+import io.cinder.server.memory.ClientMemory;
 import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.sql.Session;
 import io.cinder.server.sql.SessionVariables;
@@ -41,7 +42,7 @@ final class MysqlCommandLoop {
     private final ResponseWriter responses;
     private final StatementService statements;
     private final Session session;
-    private final StatementBudget requestBudget;
+    private final ClientMemory memory;
     private final PreparedStatements preparedStatements;
     private final ClientCharacterSet characterSet;
     private final OpenCursors cursors;
@@ -50,14 +51,14 @@ final class MysqlCommandLoop {
             PacketChannel channel,
             StatementService statements,
             Session session,
-            StatementBudget requestBudget,
+            ClientMemory memory,
             PreparedStatements preparedStatements,
             ClientCharacterSet characterSet) {
         this.channel = channel;
         this.responses = new ResponseWriter(channel, session.getVariables()::isAutocommit);
         this.statements = statements;
         this.session = session;
-        this.requestBudget = requestBudget;
+        this.memory = memory;
         this.preparedStatements = preparedStatements;
         this.characterSet = characterSet;
         this.cursors = new OpenCursors(session, responses);
@@ -94,7 +95,7 @@ final class MysqlCommandLoop {
 
     /// Returns false if the client quits.
     private boolean serveCommand() throws IOException {
-        try (StatementBudget.Reservation reservation = requestBudget.openReservation()) {
+        try (StatementBudget.Reservation reservation = memory.requests().openReservation()) {
             ByteBuf request;
             try {
                 request = channel.readPacket(SessionVariables.MAX_STATEMENT_BYTES, reservation::setSizeBytes);
@@ -137,7 +138,7 @@ final class MysqlCommandLoop {
             case COM_FIELD_LIST -> listFields(Payload.readTerminatedString(request));
             case COM_PROCESS_KILL -> executeSql("KILL " + request.readUnsignedIntLE(), RowFormat.TEXT);
             case COM_PING -> responses.writeOk();
-            case COM_STMT_PREPARE -> prepareStatement(new StatementTemplate(Payload.readRemainingString(request)));
+            case COM_STMT_PREPARE -> prepareStatement(Payload.readRemainingString(request));
             case COM_STMT_EXECUTE -> executePreparedStatement(request);
             case COM_STMT_FETCH -> cursors.fetchRows(request.readIntLE(), request.readUnsignedIntLE());
             case COM_STMT_SEND_LONG_DATA -> preparedStatements.appendLongData(request);
@@ -164,8 +165,13 @@ final class MysqlCommandLoop {
         }
     }
 
-    private void prepareStatement(StatementTemplate template) throws IOException {
-        Optional<String> probe = template.createProbeStatement();
+    private void prepareStatement(String sql) throws IOException {
+        StatementTemplate template;
+        Optional<String> probe;
+        try (var _ = memory.tokens().reserveTokens(sql)) {
+            template = new StatementTemplate(sql);
+            probe = template.createProbeStatement();
+        }
         List<ResultColumn> columns = probe.isPresent() ? describeColumns(probe.get()) : List.of();
         responses.writePrepareResponse(
                 preparedStatements.addStatement(template), template.getParameterCount(), columns);

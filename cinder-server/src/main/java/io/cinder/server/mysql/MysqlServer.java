@@ -3,11 +3,12 @@ package io.cinder.server.mysql;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.ClientMemory;
+import io.cinder.server.memory.ConnectionBudget;
 import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.sql.Session;
 import io.cinder.server.sql.SessionRegistry;
-import io.cinder.server.sql.SessionVariables;
 import io.cinder.server.sql.StatementService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /// Accepts MySQL connections, and serves each on a virtual thread. Thread-safe.
 public final class MysqlServer implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(MysqlServer.class);
-    /// An idle connection holds up to 128 KiB of buffers, and usually a few KiB.
+    /// A small heap allows fewer, through the [ConnectionBudget].
     private static final int MAX_CONNECTIONS = 4_096;
     /// MySQL's `connect_timeout`.
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
@@ -40,9 +41,7 @@ public final class MysqlServer implements Closeable {
     private final @Nullable SSLSocketFactory tlsFactory;
     private final StatementService statements;
     private final Authenticator authenticator;
-    private final StatementBudget requestBudget;
-    /// Separate, because connection pools hold their prepared statements indefinitely.
-    private final StatementBudget preparedBudget = StatementBudget.createForHeap(SessionVariables.MAX_STATEMENT_BYTES);
+    private final ClientMemory memory;
     private final Set<PacketChannel> channels = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
@@ -53,12 +52,12 @@ public final class MysqlServer implements Closeable {
             @Nullable SSLSocketFactory tlsFactory,
             StatementService statements,
             Authenticator authenticator,
-            StatementBudget requestBudget)
+            ClientMemory memory)
             throws IOException {
         this.tlsFactory = tlsFactory;
         this.statements = statements;
         this.authenticator = authenticator;
-        this.requestBudget = requestBudget;
+        this.memory = memory;
         try {
             listener.bind(address, MAX_CONNECTIONS);
         } catch (IOException failure) {
@@ -85,9 +84,10 @@ public final class MysqlServer implements Closeable {
     }
 
     private void serveConnection(Socket socket) {
-        var channel = new PacketChannel(socket);
+        var channel = new PacketChannel(socket, memory.connections());
         channels.add(channel);
         try {
+            channel.updateMemory();
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             channel.setTimeouts(HANDSHAKE_TIMEOUT, HANDSHAKE_TIMEOUT);
@@ -114,13 +114,15 @@ public final class MysqlServer implements Closeable {
         int sessionId = sessions.allocateSessionId();
         MysqlHandshake.Login login =
                 new MysqlHandshake(channel, tlsFactory).authenticateClient(sessionId, authenticator);
+        channel.markAuthenticated();
         Session session = sessions.openSession(sessionId, login.account(), channel.getClientAddress(), channel::close);
-        try (StatementBudget.Reservation reservation = preparedBudget.openReservation()) {
+        try (StatementBudget.Reservation reservation =
+                memory.preparedStatements().openReservation()) {
             new MysqlCommandLoop(
                             channel,
                             statements,
                             session,
-                            requestBudget,
+                            memory,
                             new PreparedStatements(reservation),
                             new ClientCharacterSet(login.collationId(), session.getVariables()))
                     .serveCommands(login.databaseName());

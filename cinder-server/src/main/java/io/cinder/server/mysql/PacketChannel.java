@@ -3,6 +3,7 @@ package io.cinder.server.mysql;
 import com.google.common.primitives.Bytes;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.server.memory.ConnectionBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.NetUtil;
@@ -27,7 +28,13 @@ final class PacketChannel {
     /// A command and a statement ID.
     private static final int SKIPPED_PREFIX_BYTES = 1 + Integer.BYTES;
 
+    private static final int IDLE_BUFFER_BYTES = 2 << 10;
+
+    /// The socket, the session, the stack of its thread, and the text that no other budget counts.
+    private static final int BASE_BYTES = 20 << 10;
+
     private final Socket tcpSocket;
+    private final ConnectionBudget.Lease lease;
     private final ByteBuf payload = Unpooled.buffer();
     private final ByteBuf output = Unpooled.buffer();
     /// `tcpSocket`, or the TLS socket over it.
@@ -37,13 +44,31 @@ final class PacketChannel {
     private byte[] headerPrefix = new byte[0];
 
     private byte[] skippedPrefix = new byte[0];
+    private ConnectionBudget.State state = ConnectionBudget.State.INCOMPLETE;
     private int sequenceNumber;
     private Duration writeTimeout = Duration.ZERO;
     private volatile OptionalLong writeDeadlineNanos = OptionalLong.empty();
 
-    PacketChannel(Socket tcpSocket) {
+    PacketChannel(Socket tcpSocket, ConnectionBudget budget) {
         this.tcpSocket = tcpSocket;
         this.socket = tcpSocket;
+        lease = budget.openLease("a MySQL connection", this::close);
+    }
+
+    /// Ends the eviction of this connection, because a client cannot restore the state of its session.
+    void markAuthenticated() throws IOException {
+        state = ConnectionBudget.State.ACTIVE;
+        updateMemory();
+    }
+
+    /// Charges the connection with its present buffers, before it waits for the client.
+    void updateMemory() throws IOException {
+        // The buffers of a longer row are charged to its query.
+        int bufferBytes = Math.min(payload.capacity(), FLUSH_BYTES) + Math.min(output.capacity(), 2 * FLUSH_BYTES);
+        if (!lease.tryUpdate(
+                state, BASE_BYTES + bufferBytes + (socket.equals(tcpSocket) ? 0 : ConnectionBudget.TLS_BYTES))) {
+            throw new IOException("Other connections hold the memory for connections");
+        }
     }
 
     String getClientAddress() {
@@ -58,6 +83,7 @@ final class PacketChannel {
     /// Input is not buffered, so the first bytes of the TLS handshake are still in the socket.
     void startTls(SSLSocketFactory factory) throws IOException {
         socket = factory.createSocket(tcpSocket, null, true);
+        updateMemory();
     }
 
     /// Returns false if no packet starts within the read timeout. The channel then remains usable.
@@ -149,11 +175,13 @@ final class PacketChannel {
     /// Sends the pending packets, and shrinks the buffers so that an idle connection holds little memory.
     void flush() throws IOException {
         writeOutput();
-        output.capacity(Math.min(output.capacity(), FLUSH_BYTES));
-        payload.clear().capacity(Math.min(payload.capacity(), FLUSH_BYTES));
+        output.capacity(Math.min(output.capacity(), IDLE_BUFFER_BYTES));
+        payload.clear().capacity(Math.min(payload.capacity(), IDLE_BUFFER_BYTES));
+        updateMemory();
     }
 
     private void writeOutput() throws IOException {
+        updateMemory();
         writeDeadlineNanos = OptionalLong.of(System.nanoTime() + writeTimeout.toNanos());
         output.readBytes(socket.getOutputStream(), output.readableBytes()).clear();
         writeDeadlineNanos = OptionalLong.empty();
@@ -168,6 +196,7 @@ final class PacketChannel {
 
     /// Closes the TCP socket, because closing the TLS socket would wait for a blocked write.
     void close() {
+        lease.close();
         try {
             tcpSocket.close();
         } catch (IOException failure) {

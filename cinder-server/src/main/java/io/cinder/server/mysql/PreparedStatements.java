@@ -24,6 +24,8 @@ final class PreparedStatements {
     /// The count is a 16-bit field.
     private static final int MAX_PARAMETER_COUNT = 0xFFFF;
 
+    static final int STATEMENT_OVERHEAD_BYTES = 64;
+
     private final Map<Integer, Statement> statements = new HashMap<>();
     private final StatementBudget.Reservation reservation;
     private int lastStatementId;
@@ -55,7 +57,7 @@ final class PreparedStatements {
         if (statements.size() >= MAX_STATEMENT_COUNT || template.getParameterCount() > MAX_PARAMETER_COUNT) {
             throw createLimitError();
         }
-        setRetainedBytes(retainedBytes + template.getTextLength());
+        setRetainedBytes(retainedBytes + getSizeBytes(template));
         statements.put(++lastStatementId, new Statement(template));
         return lastStatementId;
     }
@@ -137,13 +139,18 @@ final class PreparedStatements {
         Statement statement = statements.remove(statementId);
         if (statement != null) {
             clearLongData(statement);
-            setRetainedBytes(retainedBytes - statement.template.getTextLength());
+            setRetainedBytes(retainedBytes - getSizeBytes(statement.template));
         }
     }
 
     void closeAllStatements() {
         statements.clear();
         setRetainedBytes(0);
+    }
+
+    /// The budget multiplies this by its number of copies, which then covers the objects and the arrays of a statement.
+    private static int getSizeBytes(StatementTemplate template) {
+        return STATEMENT_OVERHEAD_BYTES + template.getTextLength() + template.getParameterCount();
     }
 
     private Statement getStatement(int statementId) {

@@ -2,6 +2,7 @@ package io.cinder.server.sql;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
@@ -24,6 +25,9 @@ public final class SessionVariables {
     /// Drivers enable features by this version, so it is a MySQL version and not Cinder's.
     public static final String MYSQL_VERSION = "8.0.33-Cinder";
     public static final int MAX_STATEMENT_BYTES = 16 << 20;
+
+    /// Holds all SQL modes of MySQL at once. A session keeps its values outside any budget.
+    private static final int MAX_VALUE_LENGTH = 1024;
 
     private static final long MAX_TIMEOUT_SECONDS = Duration.ofDays(7).toSeconds();
     private static final Pattern LEXICAL_SQL_MODES = Pattern.compile("(?i)ANSI|NO_BACKSLASH_ESCAPES");
@@ -90,7 +94,8 @@ public final class SessionVariables {
             } catch (IllegalArgumentException | DateTimeException failure) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "Cannot set %s to '%s': %s".formatted(name, text, failure.getMessage()),
+                        "Cannot set %s to '%s': %s"
+                                .formatted(name, Ascii.truncate(text, MAX_VALUE_LENGTH, "..."), failure.getMessage()),
                         failure);
             }
         }
@@ -110,6 +115,7 @@ public final class SessionVariables {
     }
 
     private Object parseValue(String name, String text) {
+        checkArgument(text.length() <= MAX_VALUE_LENGTH, "a value has at most %s characters", MAX_VALUE_LENGTH);
         return switch (name) {
             case "autocommit", "transaction_read_only" -> {
                 checkArgument(text.matches("(?i)0|1|on|off|true|false"), "expected 0 or 1");

@@ -4,8 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
+import io.cinder.server.memory.ClientMemory;
 import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.PasswordHash;
@@ -15,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
@@ -23,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
@@ -44,13 +53,14 @@ class HttpServerTest {
             "secret",
             _ -> CompletableFuture.completedFuture(Optional.empty()));
 
-    private final StatementBudget budget = new StatementBudget(HttpLimits.MAX_BUFFERED_BODY_BYTES);
+    private final MemoryBudget memory = new MemoryBudget(new MemoryPolicy(512 << 20));
+    private final ClientMemory clientMemory = ClientMemory.createIn(memory);
     private final Router router = new Router();
     private final BlockingQueue<Upload> uploads = new LinkedBlockingQueue<>();
 
     @AutoClose
     private final HttpServer server = new HttpServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, router, AUTHENTICATOR, budget);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, router, AUTHENTICATOR, clientMemory);
 
     /// Pauses after the first byte of the body, until the test resumes it.
     private static final class Upload implements BodyListener {
@@ -139,8 +149,11 @@ class HttpServerTest {
 
     @Test
     void refusesOnlyLargeBodiesWhileOthersHoldTheBudget() throws IOException {
-        try (StatementBudget.Reservation others = budget.openReservation()) {
-            others.setSizeBytes(HttpLimits.MAX_BUFFERED_BODY_BYTES + StatementBudget.UNCOUNTED_BYTES);
+        try (MemoryReservation others = memory.getPool(MemoryShare.QUERY).openReservation("queries");
+                StatementBudget.Reservation statements = clientMemory.requests().openReservation()) {
+            others.addBytes(memory.getPolicy().getLimitBytes(MemoryShare.QUERY));
+            statements.setSizeBytes(StatementBudget.UNCOUNTED_BYTES
+                    + memory.getPolicy().getGuaranteedBytes(MemoryShare.STATEMENT) / 4 / StatementBudget.COPY_COUNT);
             assertThat(postBody(StatementBudget.UNCOUNTED_BYTES + 1))
                     .startsWith("HTTP/1.1 503")
                     .contains("OVERLOADED");
@@ -159,6 +172,73 @@ class HttpServerTest {
         // A handler releases its reservation after it has sent the response.
         while (!postBody(maxLength).startsWith("HTTP/1.1 200")) {
             Thread.sleep(100);
+        }
+    }
+
+    @Test
+    void refusesTooManyHeaders() throws IOException {
+        String head = "GET /health HTTP/1.1\r\n" + "a:\r\n".repeat(HttpLimits.MAX_HEADER_COUNT - 1) + CLOSE;
+        assertThat(exchangeText(head + "\r\n")).startsWith("HTTP/1.1 200");
+        assertThat(exchangeText(head + "a:\r\n\r\n")).startsWith("HTTP/1.1 400");
+    }
+
+    @Test
+    void answersHeadWithoutBody() throws IOException {
+        assertThat(exchangeText("HEAD /health HTTP/1.1\r\n\r\nGET /health HTTP/1.1\r\n" + CLOSE + "\r\n"))
+                .containsSubsequence("200 OK", "200 OK")
+                .containsOnlyOnce("ready");
+    }
+
+    @Test
+    void evictsStalledHeadsButNeitherIdleNorRunningConnections() throws Exception {
+        MemoryPool pool = memory.getPool(MemoryShare.CONNECTION);
+        try (MemoryReservation others = pool.openReservation("others");
+                Closer sockets = Closer.create()) {
+            others.addBytes(pool.getLimitBytes() - (1 << 20));
+            Socket idle = sockets.register(sendText("GET /health HTTP/1.1\r\n\r\n"));
+            assertThat(idle.getInputStream().read()).isEqualTo('H');
+            sockets.register(startUpload("Content-Length: 2\r\n\r\nxy"));
+            Upload upload = uploads.take();
+            upload.exchange.addDisconnectListener(() -> upload.outcome.complete("disconnected"));
+            String stalledHead = "GET /health HTTP/1.1\r\nx: " + "x".repeat(60_000);
+            Socket oldest = sockets.register(sendText(stalledHead));
+            for (int index = 0; index < 100; index++) {
+                sockets.register(sendText(stalledHead));
+            }
+
+            assertClosedByServer(oldest);
+            idle.getOutputStream().write(("GET /health HTTP/1.1\r\n" + CLOSE + "\r\n").getBytes(UTF_8));
+            assertThat(new String(idle.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("ready", "ready");
+            assertThat(upload.readToEnd()).isEqualTo("complete 2");
+            upload.exchange.sendJson(200, "done");
+        }
+        while (!memory.describeReservations().isEmpty()) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void startsNoPipelinedRequestWhileTheClientReadsNothing() throws Exception {
+        var requests = new Semaphore(0);
+        byte[] page = new byte[16 << 20];
+        router.addPublicRoute("/page", exchange -> {
+            exchange.sendBytes(200, "text/plain", page);
+            requests.release();
+        });
+        try (Socket socket = sendText("GET /page HTTP/1.1\r\n\r\n".repeat(2))) {
+            requests.acquire();
+            assertThat(requests.tryAcquire(300, TimeUnit.MILLISECONDS)).isFalse();
+
+            socket.getInputStream().skipNBytes(2L * page.length);
+        }
+    }
+
+    private static void assertClosedByServer(Socket socket) throws IOException {
+        socket.setSoTimeout(30_000);
+        try {
+            assertThat(socket.getInputStream().read()).isNegative();
+        } catch (SocketException reset) {
+            assertThat(reset).hasMessageContaining("reset");
         }
     }
 

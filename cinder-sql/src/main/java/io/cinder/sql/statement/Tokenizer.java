@@ -30,12 +30,7 @@ public final class Tokenizer {
         var tokenizer = new Tokenizer(sql);
         List<Token> tokens = new ArrayList<>();
         while (tokenizer.skipToToken()) {
-            if (tokens.size() == MAX_TOKEN_COUNT) {
-                throw new CinderException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "The statement has more than %d tokens: split it, or push its rows over HTTP"
-                                .formatted(MAX_TOKEN_COUNT));
-            }
+            checkTokenCount(tokens.size() + 1);
             tokens.add(tokenizer.readToken());
         }
         while (!tokens.isEmpty() && tokens.getLast().matches(";")) {
@@ -44,6 +39,26 @@ public final class Tokenizer {
         int endOffset = tokens.isEmpty() ? 0 : tokens.getLast().endOffset();
         tokens.add(new Token(Token.Kind.END, "", endOffset, endOffset));
         return tokens;
+    }
+
+    /// Fails like [#tokenize], but retains no token.
+    public static int countTokens(String sql) {
+        var tokenizer = new Tokenizer(sql);
+        int tokenCount = 0;
+        while (tokenizer.skipToToken()) {
+            checkTokenCount(++tokenCount);
+            tokenizer.readToken();
+        }
+        return tokenCount;
+    }
+
+    private static void checkTokenCount(int tokenCount) {
+        if (tokenCount > MAX_TOKEN_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The statement has more than %d tokens: split it, or push its rows over HTTP"
+                            .formatted(MAX_TOKEN_COUNT));
+        }
     }
 
     public static CinderException createSyntaxError(String sql, int offset, String problem) {

@@ -1,0 +1,118 @@
+package io.cinder.server.memory;
+
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/// Bounds the memory of all HTTP and MySQL connections of a process. Thread-safe.
+///
+/// When it is full, it closes connections that wait for their clients, so those cannot lock others out. Victims come
+/// from the idle or the incomplete ones, whichever hold more, and the one that has waited longest goes first.
+public final class ConnectionBudget {
+    /// The engine, and its buffers for one record in each direction.
+    public static final int TLS_BYTES = 48 << 10;
+
+    public enum State {
+        /// The client has not finished its login or its request, or has not read the response.
+        INCOMPLETE,
+        /// The connection is between requests, and its protocol expects that the server may close it.
+        IDLE,
+        /// The connection is never evicted.
+        ACTIVE
+    }
+
+    private static final class EvictionQueue {
+        final SequencedSet<Lease> leases = new LinkedHashSet<>();
+        long sizeBytes;
+    }
+
+    private final MemoryPool pool;
+    private final EvictionQueue incomplete = new EvictionQueue();
+    private final EvictionQueue idle = new EvictionQueue();
+
+    public ConnectionBudget(MemoryPool pool) {
+        this.pool = pool;
+    }
+
+    /// @param closeConnection runs on any thread, and must not block
+    public Lease openLease(String owner, Runnable closeConnection) {
+        return new Lease(pool.openReservation(owner), closeConnection);
+    }
+
+    /// Returns whether connections may use larger buffers than they need.
+    public boolean hasSpareCapacity() {
+        return pool.getAvailableBytes() > pool.getGuaranteedBytes() / 2;
+    }
+
+    /// The memory of one connection.
+    public final class Lease implements AutoCloseable {
+        private final MemoryReservation reservation;
+        private final Runnable closeConnection;
+        private @Nullable EvictionQueue queue;
+        private long sizeBytes;
+        private boolean isClosed;
+
+        private Lease(MemoryReservation reservation, Runnable closeConnection) {
+            this.reservation = reservation;
+            this.closeConnection = closeConnection;
+        }
+
+        /// Evicts other connections as needed. Returns false if the caller must close this one.
+        public boolean tryUpdate(State state, long newSizeBytes) {
+            List<Lease> victims = new ArrayList<>(0);
+            boolean fits;
+            synchronized (ConnectionBudget.this) {
+                while (!isClosed && !reservation.tryAddBytes(newSizeBytes - sizeBytes)) {
+                    EvictionQueue largest = incomplete.sizeBytes >= idle.sizeBytes ? incomplete : idle;
+                    Lease victim = largest.leases.stream()
+                            .filter(lease -> !lease.equals(this))
+                            .findFirst()
+                            .orElse(this);
+                    victim.close();
+                    victims.add(victim);
+                }
+                fits = !isClosed;
+                if (fits) {
+                    recordState(state, newSizeBytes);
+                }
+            }
+            victims.remove(this);
+            victims.forEach(victim -> victim.closeConnection.run());
+            return fits;
+        }
+
+        @Override
+        public void close() {
+            synchronized (ConnectionBudget.this) {
+                isClosed = true;
+                recordState(State.ACTIVE, 0);
+                reservation.close();
+            }
+        }
+
+        /// Further bytes do not move a lease within its queue, so a client gains nothing by sending them slowly.
+        private void recordState(State state, long newSizeBytes) {
+            EvictionQueue newQueue = switch (state) {
+                case INCOMPLETE -> incomplete;
+                case IDLE -> idle;
+                case ACTIVE -> null;
+            };
+            if (queue != null) {
+                queue.sizeBytes -= sizeBytes;
+                if (!queue.equals(newQueue)) {
+                    queue.leases.remove(this);
+                }
+            }
+            if (newQueue != null) {
+                newQueue.sizeBytes += newSizeBytes;
+                newQueue.leases.add(this);
+            }
+            queue = newQueue;
+            sizeBytes = newSizeBytes;
+        }
+    }
+}
