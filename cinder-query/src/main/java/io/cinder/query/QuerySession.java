@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param timeZone the zone of `NOW`, `FROM_UNIXTIME` and `UNIX_TIMESTAMP`
 /// @param replicaNumber if not null, each tablet is read from this replica only
 /// @param timeout covers planning, execution and the reading of the result
+/// @param storesResult whether the rows go into a table, so that their values must be exact
 public record QuerySession(
         @Nullable String database,
         String user,
@@ -17,7 +18,8 @@ public record QuerySession(
         @Nullable Integer replicaNumber,
         Duration timeout,
         AccessCheck accessCheck,
-        QueryCancellation cancellation) {
+        QueryCancellation cancellation,
+        boolean storesResult) {
 
     /// Authorizes each stored table of a query. System tables filter their own rows.
     @FunctionalInterface

@@ -265,7 +265,8 @@ class QueryEngineTest {
                 (database, table) -> {
                     throw new CinderException(ErrorCode.ACCESS_DENIED, database + "." + table);
                 },
-                new QueryCancellation());
+                new QueryCancellation(),
+                false);
     }
 
     private TransactionId loadRange(long start, long end) {

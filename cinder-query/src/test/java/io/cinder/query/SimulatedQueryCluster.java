@@ -53,8 +53,19 @@ final class SimulatedQueryCluster {
     }
 
     static QuerySession createSession(@Nullable Integer replicaNumber) {
+        return createSession(replicaNumber, false);
+    }
+
+    static QuerySession createSession(@Nullable Integer replicaNumber, boolean storesResult) {
         return new QuerySession(
-                "db", "root", ZoneOffset.UTC, replicaNumber, Duration.ofDays(1), (_, _) -> {}, new QueryCancellation());
+                "db",
+                "root",
+                ZoneOffset.UTC,
+                replicaNumber,
+                Duration.ofDays(1),
+                (_, _) -> {},
+                new QueryCancellation(),
+                storesResult);
     }
 
     static List<List<Object>> readRows(QueryResult result) {

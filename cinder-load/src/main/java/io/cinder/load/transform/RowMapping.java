@@ -24,15 +24,17 @@ public final class RowMapping {
 
     private RowMapping(InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
         schema = table.schema();
-        var binder =
-                new ExpressionBinder(Objects.requireNonNullElse(options.timeZone(), table.getTimeZone()), currentTime);
+        var binder = new ExpressionBinder(
+                Objects.requireNonNullElse(options.timeZone(), table.getTimeZone()),
+                currentTime,
+                ExpressionBinder.Mode.EXACT);
         var planner = new TransformPlanner(options, schema, extraColumns, binder);
         transformPlan = planner.createPlan();
         readsCurrentTime = planner.mentionsCurrentTime();
         inputPlan = InputPlan.create(
                 options,
                 listFieldNames(options, schema, extraColumns),
-                transformPlan.parsedColumns(),
+                transformPlan.listParserColumns(),
                 table.getTimeZone());
         partitionKeys = options.partitionNames().stream()
                 .map(name -> PartitionNames.parseName(schema.partitioning(), name))

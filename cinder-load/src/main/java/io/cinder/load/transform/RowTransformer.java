@@ -5,6 +5,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
 import io.cinder.format.ParseResult;
@@ -19,6 +20,7 @@ import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -75,6 +77,11 @@ public final class RowTransformer {
             extraColumnSource.fillVector(column, vector, rows.getRowCount());
             appendVector(vector);
         }
+        for (int index = 0; index < plan.parsedColumns().size(); index++) {
+            if (TypeRules.isUnbounded(plan.parsedColumns().get(index).type())) {
+                parseNumbers(index);
+            }
+        }
         applyFilter(plan.precedingFilter());
         plan.assignments().forEach(this::applyAssignment);
         applyFilter(plan.filter());
@@ -107,6 +114,29 @@ public final class RowTransformer {
         return unselectedRowCount;
     }
 
+    /// Replaces the text of a field, which has the input's separators, by unbounded decimals.
+    private void parseNumbers(int columnIndex) {
+        ColumnVector texts = rows.getVector(columnIndex);
+        ColumnVector numbers = ColumnVector.create(TypeRules.UNBOUNDED_DECIMAL, rows.getRowCount());
+        List<ColumnVector> vectors = new ArrayList<>(rows.getVectors());
+        vectors.set(columnIndex, numbers);
+        rows = new ColumnBatch(vectors, rows.getRowCount());
+        rejectRows(
+                row -> numbers.setObject(
+                        row, texts.getObject(row) instanceof String text && !text.isBlank() ? parseNumber(text) : null),
+                plan.parsedColumns().get(columnIndex).name(),
+                texts::getObject);
+    }
+
+    private Object parseNumber(String text) throws InvalidValueException {
+        try {
+            // The cast of text limits the exponent before it expands the number.
+            return Casts.castValue(caster.convertToBigDecimal(text).toString(), TypeRules.UNBOUNDED_DECIMAL);
+        } catch (CinderException _) {
+            throw new InvalidValueException("the number has too many digits");
+        }
+    }
+
     private void applyFilter(@Nullable Expression condition) {
         if (condition != null) {
             ColumnVector result = evaluateExpression(condition, null);
@@ -123,17 +153,21 @@ public final class RowTransformer {
         ColumnVector values = ColumnVector.create(target.type(), rows.getRowCount());
         appendVector(values);
         rejectRows(
-                row -> values.setObject(row, castResult(target, results.getObject(row))),
+                row -> values.setObject(row, castResult(target, results.getType(), results.getObject(row))),
                 target.name(),
                 results::getObject);
     }
 
-    private @Nullable Object castResult(Column target, @Nullable Object result) throws InvalidValueException {
+    private @Nullable Object castResult(Column target, DataType resultType, @Nullable Object result)
+            throws InvalidValueException {
         if (result == null) {
             if (!target.nullable()) {
                 throw new InvalidValueException("the expression is NULL, but the column is NOT NULL");
             }
             return null;
+        }
+        if (TypeRules.isUnbounded(resultType)) {
+            return caster.castValue(target.type(), new BigDecimal((String) result));
         }
         Object value = caster.castValue(
                 target.type(),

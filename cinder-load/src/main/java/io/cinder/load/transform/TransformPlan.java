@@ -1,7 +1,9 @@
 package io.cinder.load.transform;
 
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.TypeRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,15 @@ record TransformPlan(
         @Nullable Expression filter,
         List<Integer> outputIndexes) {
     record Assignment(Column target, Expression expression) {}
+
+    /// Returns the `parsedColumns` as the parser reads them. [RowTransformer] converts text to unbounded decimals.
+    List<Column> listParserColumns() {
+        return parsedColumns.stream()
+                .map(column -> TypeRules.isUnbounded(column.type())
+                        ? new Column(column.id(), column.name(), DataType.STRING, true)
+                        : column)
+                .toList();
+    }
 
     static TransformPlan createIdentity(List<Column> columns) {
         return new TransformPlan(

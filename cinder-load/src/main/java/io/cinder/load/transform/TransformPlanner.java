@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Resolves the names and types in a load's expressions. It runs the SQL planner, so it belongs on a worker.
 final class TransformPlanner {
-    /// Holds every BIGINT, and leaves a product of two such fields 20 integer digits.
-    private static final DataType EXACT_FIELD_TYPE = DataType.ofDecimal(38, 9);
 
     private record AssignmentText(Column target, String expression) {}
 
@@ -71,8 +69,8 @@ final class TransformPlanner {
                 .toList();
     }
 
-    /// SQL computes with text in floating point, which would round long numbers. So the fields without a column
-    /// are first planned as text, and again as numbers if that is how the expressions use them.
+    /// Numbers have their own input rules, such as separators and NULL for an empty field. So the fields without a
+    /// column are first planned as text, and again as numbers if that is how the expressions use them.
     TransformPlan createPlan() {
         if (assignmentTexts.isEmpty() && !options.hasExpressions()) {
             return TransformPlan.createIdentity(schema.columns());
@@ -181,7 +179,11 @@ final class TransformPlanner {
                 .filter(readsField)
                 .toList();
         var field = new Expression.Reference(columnIndex, DataType.STRING);
-        if (readers.isEmpty() || readers.stream().anyMatch(expression -> readsAsText(expression, field))) {
+        List<DataType> usedTypes = readers.stream()
+                .flatMap(expression -> streamUsedTypes(expression, field))
+                .toList();
+        if (readers.isEmpty()
+                || usedTypes.stream().anyMatch(type -> !TypeRules.isNumeric(type) || type.equals(DataType.BOOLEAN))) {
             return DataType.STRING;
         }
         long floatingPointTargetCount = plan.assignments().stream()
@@ -189,14 +191,18 @@ final class TransformPlanner {
                         TypeRules.isFloatingPoint(assignment.target().type())
                                 && readsField.test(assignment.expression()))
                 .count();
-        return floatingPointTargetCount == readers.size() ? DataType.DOUBLE : EXACT_FIELD_TYPE;
+        return floatingPointTargetCount == readers.size() && usedTypes.stream().noneMatch(TypeRules::isExact)
+                ? DataType.DOUBLE
+                : TypeRules.UNBOUNDED_DECIMAL;
     }
 
-    private static boolean readsAsText(Expression expression, Expression field) {
-        if (expression instanceof Expression.Call call) {
-            return !call.equals(Coercions.castExpression(field, DataType.DOUBLE))
-                    && call.arguments().stream().anyMatch(argument -> readsAsText(argument, field));
+    /// Returns the type in which each occurrence of `field` is read.
+    private static Stream<DataType> streamUsedTypes(Expression expression, Expression field) {
+        if (expression.equals(Coercions.castExpression(field, expression.type()))) {
+            return Stream.of(expression.type());
         }
-        return expression.equals(field);
+        return expression instanceof Expression.Call call
+                ? call.arguments().stream().flatMap(argument -> streamUsedTypes(argument, field))
+                : Stream.empty();
     }
 }

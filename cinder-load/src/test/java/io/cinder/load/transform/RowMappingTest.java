@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowMappingTest {
     private static final List<Column> COLUMNS = List.of(
@@ -32,6 +34,21 @@ class RowMappingTest {
     private static final TableDefinition TABLE = new TableDefinition(
             "sales",
             new TableSchema(1, COLUMNS, List.of(0), List.of(0), 1, new Partitioning(2, PartitionUnit.MONTH)),
+            1,
+            Map.of());
+
+    private static final TableDefinition WIDE_TABLE = new TableDefinition(
+            "transfers",
+            new TableSchema(
+                    1,
+                    List.of(
+                            COLUMNS.getFirst(),
+                            new Column(1, "amount", DataType.ofDecimal(38, 18), true),
+                            new Column(2, "sold_at", DataType.DATETIME, true)),
+                    List.of(0),
+                    List.of(0),
+                    1,
+                    null),
             1,
             Map.of());
 
@@ -84,8 +101,71 @@ class RowMappingTest {
 
     @Test
     void rejectsAFloatingPointResultThatMayHaveLostDigits() {
-        Outcome outcome = load("9007199254740993", Map.of("columns", "code, id = trim(code) + 0"));
+        Outcome outcome = load("9007199254740993", Map.of("columns", "code, id = cast(code AS DOUBLE)"));
         assertThat(outcome.rejections()).singleElement().asString().contains("CAST its operands to DECIMAL");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1 | amount = x / 1000000000000000000 | 1E-18
+            12345678901234567890123456789012345678 | amount = x / 1000000000000000000 | 12345678901234567890.123456789012345678
+            3000000000000000101 | amount = ifnull(x, 0) / 1000000000000000000 | 3.000000000000000101
+            3000000000000000101 | amount = cast(x AS BIGINT) / 1000000000000000000 | 3.000000000000000101
+            3000000000000000101 | amount = x / 1e18 | 3.000000000000000101
+            3000000000000000101 | amount = x / pow(10, 18) | 3.000000000000000101
+            3000000000000000101 | amount = x * 1e-18 | 3.000000000000000101
+            true | amount = (id = 1) = x | 1.000000000000000000
+            1 | amount = round(x / 3, 18) | 0.333333333333333333
+            1 | amount = floor(x / 3 * 3) | 1.000000000000000000
+            0.30000000000000004 | amount = round(x, 2) | 0.300000000000000000
+            1.2345678901234567e-30 | amount = round(x + 1, 2) | 1.000000000000000000
+            0.30000000000000004 | amount = cast(x * 10 AS DECIMAL(6,2)) | 3.000000000000000000
+            0.30000000000000004 | amount = cast(x AS DOUBLE) > 0 | 1.000000000000000000
+            "" | amount = cast(x AS DECIMAL(6,2)) | null
+            9 | amount = greatest(x / 1, 10) | 10.000000000000000000
+            9 | amount = if(x < 10 AND x / 2 IN (4.50, 7), -abs(x) % 2, 0) | -1.000000000000000000
+            1 | amount = x / 0 | null
+            1 | amount = x + 0x10 | 17.000000000000000000
+            20270108 | sold_at = str_to_date(x, 'yyyyMMdd') | 2027-01-08T00:00
+            2027-01-08 10:20:30 | sold_at = str_to_date(x, 'yyyy-MM-dd HH:mm:ss') | 2027-01-08T10:20:30
+            86401500 | sold_at = from_unixtime(x / 1000, 'yyyy-MM-dd HH:mm:ss') | 1970-01-02T00:00:01
+            "" | sold_at = str_to_date(x, '%d/%m/%Y') | null
+            """)
+    void storesExactResult(String field, String assignment, String expected) {
+        String row = (assignment.startsWith("amount") ? "[[1, %s, null]]" : "[[1, null, %s]]").formatted(expected);
+        assertThat(load(WIDE_TABLE, "1," + field, Map.of("columns", "id, x, " + assignment)))
+                .isEqualTo(new Outcome(row, List.of(), 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1 | amount = x / 3 | rounding
+            1 | amount = x / 10000000000000000000 | rounding
+            1e999999999 | amount = round(x) | too many digits
+            abc | amount = round(x) | not a number
+            31/02/2027 | sold_at = str_to_date(x, '%d/%m/%Y') | FEBRUARY 31
+            08/01/2027 10:20 | sold_at = str_to_date(x, '%d/%m/%Y') | index=10
+            2020111 | sold_at = str_to_date(x, '%Y%m%d') | three digits
+            2027 1:2:3.1234567 | sold_at = str_to_date(x, '%Y %T.%f') | 6 fractional digits
+            """)
+    void rejectsRowInsteadOfLosingInformation(String field, String assignment, String cause) {
+        Outcome outcome = load(WIDE_TABLE, "1," + field, Map.of("columns", "id, x, " + assignment));
+        assertThat(outcome.rows()).isEqualTo("[]");
+        assertThat(outcome.rejections()).singleElement().asString().contains(cause);
+    }
+
+    @Test
+    void appliesDeclaredSeparatorsToFieldsAndNotToResults() {
+        Map<String, String> options = Map.of(
+                "columns",
+                "id, x, amount = round(x, 2)",
+                "column_separator",
+                ";",
+                "decimal_separator",
+                ",",
+                "thousands_separator",
+                ".");
+        assertThat(load("1;1.000,30000000000000004", options).rows()).isEqualTo("[[1, 1000.30, null, none]]");
     }
 
     @Test
@@ -111,9 +191,14 @@ class RowMappingTest {
     }
 
     private static Outcome load(String csv, Map<String, String> options, Column... extraColumns) {
+        return load(TABLE, csv, options, extraColumns);
+    }
+
+    private static Outcome load(
+            TableDefinition table, String csv, Map<String, String> options, Column... extraColumns) {
         RowMapping mapping = RowMapping.create(
                 InputOptions.parse(options, InputDialect.NATIVE),
-                TABLE,
+                table,
                 List.of(extraColumns),
                 Instant.parse("2027-01-08T12:00:00Z"));
         String padding = " ".repeat(InputChunk.PADDING_BYTES);

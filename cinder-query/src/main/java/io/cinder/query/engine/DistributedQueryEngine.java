@@ -13,6 +13,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -53,6 +54,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /// Plans each query, takes its snapshot and starts it. Create it on the event loop; then it is thread-safe.
@@ -252,10 +254,18 @@ public final class DistributedQueryEngine implements QueryEngine {
             LogicalPlan plan,
             QuerySession session,
             ToIntFunction<PlanNode.Gather> countTablets) {
-        var binder =
-                new ExpressionBinder(session.timeZone(), environment.wallClock().instant());
-        PlanNode root =
-                new PhysicalPlanner(binder, query.constants(), systemTables::containsTable).translateNode(plan.root());
+        var binder = new ExpressionBinder(
+                session.timeZone(),
+                environment.wallClock().instant(),
+                session.storesResult() ? ExpressionBinder.Mode.STRICT : ExpressionBinder.Mode.QUERY);
+        // A replica of level 1 cannot compute with unbounded decimals.
+        boolean isExact = session.storesResult()
+                && (getStoredTables(plan).isEmpty()
+                        || metadata.getCachedCatalog().featureLevel() >= FeatureLevel.LEVEL_2);
+        PlanNode root = new PhysicalPlanner(binder, query.constants(), systemTables::containsTable)
+                .translateNode(
+                        plan.root(),
+                        ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
         if (!query.isExplain()) {
             return root;
         }

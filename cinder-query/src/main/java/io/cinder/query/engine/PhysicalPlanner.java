@@ -36,13 +36,17 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /// Turns a cached logical plan and the literals of one query into a typed physical plan.
 record PhysicalPlanner(ExpressionBinder binder, List<Constant> constants, Predicate<SourceTable> isSystemTable) {
-    PlanNode translateNode(RelNode node) {
-        List<PlanNode> inputs =
-                node.getInputs().stream().map(this::translateNode).toList();
+    /// @param storedColumns the outputs of `node` that are stored unchanged, and are therefore computed exactly
+    PlanNode translateNode(RelNode node, ImmutableBitSet storedColumns) {
+        ImmutableBitSet storedInputs = StoredColumns.findInputColumns(node, storedColumns);
+        List<PlanNode> inputs = node.getInputs().stream()
+                .map(input -> translateNode(input, storedInputs))
+                .toList();
         var expressions = new RexTranslator(
                 binder,
                 constants,
@@ -58,7 +62,8 @@ record PhysicalPlanner(ExpressionBinder binder, List<Constant> constants, Predic
                         values.getRowType().getFieldCount());
             case Filter filter ->
                 Pushdown.addFilter(inputs.getFirst(), translateCondition(expressions, filter.getCondition()));
-            case Project project -> new ProjectPlanner(binder, constants, inputs.getFirst()).translateProject(project);
+            case Project project ->
+                new ProjectPlanner(binder, constants, inputs.getFirst()).translateProject(project, storedColumns);
             case Aggregate aggregate -> new AggregatePlanner(binder, inputs.getFirst(), aggregate).translateAggregate();
             case Sort sort ->
                 Pushdown.addSort(
@@ -104,12 +109,28 @@ record PhysicalPlanner(ExpressionBinder binder, List<Constant> constants, Predic
         List<PlanNode.JoinKey> keys = new ArrayList<>();
         List<Expression> conditions = new ArrayList<>();
         for (RexNode conjunct : RelOptUtil.conjunctions(join.getCondition())) {
-            findJoinKey(conjunct, expressions, left.getTypes().size())
-                    .ifPresentOrElse(keys::add, () -> conditions.addAll(translateCondition(expressions, conjunct)));
+            Optional<PlanNode.JoinKey> key =
+                    findJoinKey(conjunct, expressions, left.getTypes().size());
+            if (key.isPresent()
+                    && TypeRules.hasSameEncoding(
+                            key.get().left().type(), key.get().right().type())) {
+                keys.add(key.get());
+            } else {
+                key.map(PhysicalPlanner::approximateKey).ifPresent(keys::add);
+                conditions.addAll(translateCondition(expressions, conjunct));
+            }
         }
         JoinRelType type = join.getJoinType();
         return new PlanNode.Join(
                 left, right, keys, conditions, type.generatesNullsOnRight(), type.generatesNullsOnLeft());
+    }
+
+    /// Equal numbers of any two types are equal as doubles, so these select the candidates for an exact comparison.
+    private static PlanNode.JoinKey approximateKey(PlanNode.JoinKey key) {
+        return new PlanNode.JoinKey(
+                Coercions.castExpression(key.left(), DataType.DOUBLE),
+                Coercions.castExpression(key.right(), DataType.DOUBLE),
+                key.matchesNulls());
     }
 
     private Optional<PlanNode.JoinKey> findJoinKey(RexNode conjunct, RexTranslator expressions, int leftColumnCount) {
@@ -121,8 +142,7 @@ record PhysicalPlanner(ExpressionBinder binder, List<Constant> constants, Predic
                     List.of(equality.arguments(), equality.arguments().reversed())) {
                 Expression left = sides.getFirst();
                 Expression right = sides.getLast();
-                if (TypeRules.hasSameEncoding(left.type(), right.type())
-                        && left.streamColumnIndexes().allMatch(index -> index < leftColumnCount)
+                if (left.streamColumnIndexes().allMatch(index -> index < leftColumnCount)
                         && right.streamColumnIndexes().allMatch(index -> index >= leftColumnCount)) {
                     return Optional.of(new PlanNode.JoinKey(
                             left,

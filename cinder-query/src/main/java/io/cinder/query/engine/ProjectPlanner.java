@@ -14,6 +14,7 @@ import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.planner.RexTranslator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.rex.RexWindowBound;
+import org.apache.calcite.util.ImmutableBitSet;
 
 /// Translates one logical projection. Each window function in it becomes a step that appends a column to the input.
 final class ProjectPlanner extends RexShuttle {
@@ -41,10 +43,15 @@ final class ProjectPlanner extends RexShuttle {
         this.input = input;
     }
 
-    PlanNode translateProject(Project project) {
-        List<Expression> outputs = project.getProjects().stream()
-                .map(node -> translateExpression(node.accept(this)))
-                .toList();
+    PlanNode translateProject(Project project, ImmutableBitSet storedColumns) {
+        List<Expression> outputs = new ArrayList<>();
+        for (RexNode node : project.getProjects()) {
+            RexNode withoutWindows = node.accept(this);
+            ExpressionBinder outputBinder =
+                    storedColumns.get(outputs.size()) ? binder.withMode(ExpressionBinder.Mode.EXACT) : binder;
+            outputs.add(
+                    new RexTranslator(outputBinder, constants, input.getTypes()).translateExpression(withoutWindows));
+        }
         return Pushdown.addProject(input, outputs);
     }
 

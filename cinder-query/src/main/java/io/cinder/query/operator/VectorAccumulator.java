@@ -11,6 +11,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
+import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
 import java.math.BigInteger;
@@ -118,12 +119,8 @@ final class VectorAccumulator implements Accumulator {
         }
     }
 
-    private long addDoubles(long left, long right) {
-        double sum = Values.decodeDouble(left) + Values.decodeDouble(right);
-        if (Double.isInfinite(sum)) {
-            throw createOverflowError();
-        }
-        return Values.encodeDouble(sum);
+    private static long addDoubles(long left, long right) {
+        return Values.encodeDouble(Casts.addDoubles(Values.decodeDouble(left), Values.decodeDouble(right)));
     }
 
     private void sumIntoWideDecimals(ColumnVector input, int[] groups, int rowCount, long[] highSums, long[] lowSums) {

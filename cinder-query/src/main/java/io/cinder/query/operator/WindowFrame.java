@@ -60,7 +60,7 @@ final class WindowFrame {
 
     private static Object addNumbers(Object left, Object right) {
         if (left instanceof Double number) {
-            return number + (Double) right;
+            return Casts.addDoubles(number, (Double) right);
         }
         return Casts.convertToDecimal(left).add(Casts.convertToDecimal(right));
     }

@@ -23,6 +23,7 @@ import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
+import io.cinder.sql.expression.HexLiterals;
 import io.cinder.sql.statement.InsertStatement;
 import io.cinder.sql.statement.QueryStatement;
 import java.nio.ByteBuffer;
@@ -114,17 +115,24 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 JSON_OPTIONS,
                 new JsonFragments(
                         columns,
-                        Iterators.transform(rows.iterator(), row -> evaluateRow(row, computedValues, context))));
+                        Iterators.transform(
+                                rows.iterator(), row -> evaluateRow(row, columns, computedValues, context))));
     }
 
     /// Each distinct expression is evaluated once, so `NOW()` has one value in all rows.
     private List<@Nullable Object> evaluateRow(
-            List<InsertStatement.Item> items, Map<String, Optional<Object>> computedValues, StatementContext context) {
+            List<InsertStatement.Item> items,
+            List<Column> columns,
+            Map<String, Optional<Object>> computedValues,
+            StatementContext context) {
         List<@Nullable Object> row = new ArrayList<>();
         for (InsertStatement.Item item : items) {
             row.add(
                     switch (item) {
                         case InsertStatement.Constant constant -> constant.value();
+                        case InsertStatement.Hexadecimal(String digits) ->
+                            HexLiterals.decodeDigits(
+                                    digits, columns.get(row.size()).type());
                         case InsertStatement.Computed(String expression) ->
                             computedValues
                                     .computeIfAbsent(expression, _ -> queries.evaluateExpression(expression, context))

@@ -23,7 +23,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
-        QueryResult result = openResult(statement, context);
+        QueryResult result = openResult(statement, context, false);
 
         return new StatementResult.Rows(
                 result.getColumns(),
@@ -31,27 +31,32 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 OptionalLong.of(result.getSnapshotIndex()));
     }
 
-    /// Starts a query that is closed when the statement of `context` ends.
+    /// Starts a query whose rows are stored. It is closed when the statement of `context` ends.
     public QueryResult openResult(QueryStatement statement, StatementContext context) {
-        QueryResult result = startQuery((statement.explain() ? "EXPLAIN " : "") + statement.sql(), context);
+        return openResult(statement, context, true);
+    }
+
+    private QueryResult openResult(QueryStatement statement, StatementContext context, boolean storesResult) {
+        QueryResult result =
+                startQuery((statement.explain() ? "EXPLAIN " : "") + statement.sql(), context, storesResult);
         context.addCleanupAction(result::close);
         return result;
     }
 
-    /// Returns the value of a scalar expression, or empty for NULL.
+    /// Returns the value of a scalar expression that is stored, or empty for NULL.
     public Optional<Object> evaluateExpression(String expression, StatementContext context) {
-        try (QueryResult result = startQuery("SELECT (" + expression + ") AS `value`", context)) {
+        try (QueryResult result = startQuery("SELECT (" + expression + ") AS `value`", context, true)) {
             return Optional.ofNullable(new QueryRows(result, 1).next().getFirst());
         }
     }
 
-    private QueryResult startQuery(String sql, StatementContext context) {
+    private QueryResult startQuery(String sql, StatementContext context, boolean storesResult) {
         String resolvedSql = SessionReferences.replaceReferences(
                 DriverMetadataQueries.rewriteQuery(sql), new SessionResolver(context.getSession()));
-        return engine.executeQuery(resolvedSql, List.of(), createQuerySession(context));
+        return engine.executeQuery(resolvedSql, List.of(), createQuerySession(context, storesResult));
     }
 
-    private static QuerySession createQuerySession(StatementContext context) {
+    private static QuerySession createQuerySession(StatementContext context, boolean storesResult) {
         SessionVariables variables = context.getSession().getVariables();
         UserAccount account = context.getAccount();
         var cancellation = new QueryCancellation();
@@ -63,7 +68,8 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 variables.getFixedReplicaNumber(),
                 context.getRemainingTime(),
                 (databaseName, tableName) -> account.checkPrivilege(Privilege.SELECT, databaseName, tableName),
-                cancellation);
+                cancellation,
+                storesResult);
     }
 
     private record SessionResolver(Session session) implements SessionReferences.Resolver {

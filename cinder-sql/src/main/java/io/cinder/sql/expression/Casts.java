@@ -31,6 +31,7 @@ public final class Casts {
             "(\\d{4})[-/](\\d\\d?)[-/](\\d\\d?)(?:[ T](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6})0*)?)?)?");
     private static final Pattern OFFSET_DATETIME =
             Pattern.compile("(?<local>" + DATETIME.pattern() + ") ?(?<offset>Z|[-+]\\d\\d(?::?\\d\\d)?)");
+    private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[-+]?inf(?:inity)?");
     static final int MAX_YEAR = 9999;
 
     /// Covers every double, and keeps text such as 1e999999999 from allocating a huge number.
@@ -46,13 +47,12 @@ public final class Casts {
                 case SMALLINT -> (long) roundToScale(value, 0).shortValueExact();
                 case INT -> (long) roundToScale(value, 0).intValueExact();
                 case BIGINT -> roundToScale(value, 0).longValueExact();
-                case FLOAT -> (float) checkFinite((float) convertToDouble(value));
-                case DOUBLE -> checkFinite(convertToDouble(value));
+                case FLOAT -> (float) checkOverflow((float) convertToDouble(value), value);
+                case DOUBLE -> checkOverflow(convertToDouble(value), value);
                 case DECIMAL -> checkPrecision(roundToScale(value, type.scale()), type);
                 case DATE -> convertToDateTime(value).toLocalDate();
                 case DATETIME -> truncateFraction(convertToDateTime(value), type.scale());
-                case CHAR, VARCHAR, STRING ->
-                    value instanceof Boolean flag ? (flag ? "1" : "0") : Values.formatValue(value);
+                case CHAR, VARCHAR, STRING -> convertToText(value, type);
             };
         } catch (ArithmeticException overflow) {
             throw new CinderException(
@@ -62,7 +62,8 @@ public final class Casts {
         } catch (NumberFormatException | DateTimeException invalid) {
             throw new CinderException(
                     ErrorCode.INVALID_QUERY,
-                    "Cannot convert value='%.100s' to type=%s".formatted(value, type),
+                    "Cannot convert value='%.100s' to type=%s"
+                            .formatted(value, TypeRules.isUnbounded(type) ? "DECIMAL" : type),
                     invalid);
         }
     }
@@ -103,12 +104,15 @@ public final class Casts {
         }
     }
 
-    /// Compares two numbers, or two values of one type, in SQL order.
+    /// Compares two numbers, or two values of one type, in SQL order. NaN equals itself and exceeds all other numbers.
     public static int compareValues(Object left, Object right) {
         return switch (left) {
             case String text -> Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
             case LocalDate _, LocalDateTime _ -> convertToDateTime(left).compareTo(convertToDateTime(right));
-            default -> convertToDecimal(left).compareTo(convertToDecimal(right));
+            default ->
+                isNonFinite(left) || isNonFinite(right)
+                        ? Double.compare(convertToDouble(left), convertToDouble(right))
+                        : convertToDecimal(left).compareTo(convertToDecimal(right));
         };
     }
 
@@ -119,6 +123,34 @@ public final class Casts {
             case Boolean flag -> flag ? BigDecimal.ONE : BigDecimal.ZERO;
             default -> parseDecimal(value.toString().strip());
         };
+    }
+
+    /// Returns `left + right`, which may be infinite only if an operand is.
+    public static double addDoubles(double left, double right) {
+        double sum = left + right;
+        if (Double.isInfinite(sum) && Double.isFinite(left) && Double.isFinite(right)) {
+            throw new CinderException(ErrorCode.NUMERIC_OVERFLOW, "SUM is out of range for type=DOUBLE");
+        }
+        return sum;
+    }
+
+    static boolean isNonFinite(Object value) {
+        return (value instanceof Double || value instanceof Float) && !Double.isFinite(((Number) value).doubleValue());
+    }
+
+    static BigDecimal parseExactNumber(String text) {
+        try {
+            return convertToDecimal(text);
+        } catch (NumberFormatException invalid) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY, "Cannot convert value='%.100s' to a number".formatted(text), invalid);
+        }
+    }
+
+    private static String convertToText(Object value, DataType type) {
+        return value instanceof Boolean || TypeRules.isUnbounded(type)
+                ? convertToDecimal(value).toPlainString()
+                : Values.convertToText(value);
     }
 
     private static BigDecimal parseDecimal(String text) {
@@ -135,10 +167,15 @@ public final class Casts {
         if (value instanceof String text && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"))) {
             return Boolean.parseBoolean(text);
         }
-        return convertToDecimal(value).signum() != 0;
+        return isNonFinite(value) || convertToDecimal(value).signum() != 0;
     }
 
     private static double convertToDouble(Object value) {
+        if (value instanceof String text && NON_FINITE.matcher(text).matches()) {
+            return text.equalsIgnoreCase("nan")
+                    ? Double.NaN
+                    : Math.copySign(Double.POSITIVE_INFINITY, text.startsWith("-") ? -1 : 1);
+        }
         return (value instanceof Number number ? number : convertToDecimal(value)).doubleValue();
     }
 
@@ -154,8 +191,8 @@ public final class Casts {
     }
 
     /// Adding zero turns -0.0 into 0.0.
-    private static double checkFinite(double value) {
-        if (!Double.isFinite(value)) {
+    private static double checkOverflow(double value, Object source) {
+        if (!Double.isFinite(value) && !NON_FINITE.matcher(source.toString()).matches()) {
             throw new ArithmeticException("Not finite");
         }
         return value + 0.0;

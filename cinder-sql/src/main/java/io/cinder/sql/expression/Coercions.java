@@ -7,6 +7,7 @@ import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Expression.Call;
 import io.cinder.sql.expression.Expression.Constant;
 import java.time.ZoneId;
+import java.util.Comparator;
 import java.util.List;
 
 /// Inserts the casts that give operands compatible types.
@@ -17,18 +18,22 @@ public final class Coercions {
         if (expression.type().equals(type)) {
             return expression;
         }
-        return ConstantFolder.foldCall(new Call("cast", List.of(expression), type));
+        return ConstantFolder.foldCall(new Call("cast", List.of(HexLiterals.resolveLiteral(expression, type)), type));
     }
 
     static DataType findCommonType(List<Expression> expressions) {
-        return expressions.stream().map(Expression::type).reduce(TypeRules.NULL_TYPE, TypeRules::findCommonType);
+        // Hexadecimal literals come last, because the other types decide their meaning.
+        return expressions.stream()
+                .map(Expression::type)
+                .sorted(Comparator.comparing(HexLiterals.TYPE::equals))
+                .reduce(TypeRules.NULL_TYPE, TypeRules::findCommonType);
     }
 
     /// Puts a constant on the right and, where that is exact, gives it the other operand's type. A column then needs
     /// no cast, so that the comparison can prune.
     static Expression bindComparison(Comparison comparison, Expression left, Expression right, ZoneId timeZone) {
-        Expression first = resolveUtcOffset(left, right.type(), timeZone);
-        Expression second = resolveUtcOffset(right, left.type(), timeZone);
+        Expression first = resolveUtcOffset(HexLiterals.resolveLiteral(left, right.type()), right.type(), timeZone);
+        Expression second = resolveUtcOffset(HexLiterals.resolveLiteral(right, left.type()), left.type(), timeZone);
         if (first instanceof Constant && !(second instanceof Constant)) {
             return createComparison(comparison.swapOperands(), second, first);
         }
@@ -50,7 +55,23 @@ public final class Coercions {
     }
 
     private static Expression createComparison(Comparison comparison, Expression first, Expression second) {
+        // A DOUBLE would round long numbers, so these are compared as objects, which requires the number to come first.
+        if (isNumericText(first, second.type())) {
+            return new Call(comparison.swapOperands().getSymbol(), List.of(second, first), DataType.BOOLEAN);
+        }
+        if (isNumericText(second, first.type())) {
+            return new Call(comparison.getSymbol(), List.of(first, second), DataType.BOOLEAN);
+        }
         return new Call(comparison.getSymbol(), coerceOperands(first, second), DataType.BOOLEAN);
+    }
+
+    /// Returns whether `operand` is text that varies by row and is compared with an exact number.
+    private static boolean isNumericText(Expression operand, DataType otherType) {
+        return TypeRules.isExact(otherType)
+                && !otherType.equals(DataType.BOOLEAN)
+                && TypeRules.isString(operand.type())
+                && !operand.type().equals(TypeRules.NULL_TYPE)
+                && !(operand instanceof Constant);
     }
 
     private static List<Expression> coerceOperands(Expression left, Expression right) {

@@ -7,16 +7,17 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /// MySQL's DATE_FORMAT. It keeps the last compiled format, so it is not thread-safe.
 final class DateFormatter implements ScalarFunction.Body {
-    private String format = "";
+    private @Nullable String format;
     private DateTimeFormatter formatter = compileFormat("", new DateTimeFormatterBuilder());
 
     @Override
     public Object computeValue(Arguments row) {
-        if (!format.equals(row.getString(1))) {
-            formatter = compileFormat(row.getString(1), new DateTimeFormatterBuilder());
+        if (!row.getString(1).equals(format)) {
+            formatter = compileFormat(DatePatterns.translatePattern(row.getString(1)), new DateTimeFormatterBuilder());
             format = row.getString(1);
         }
         return formatter.format(row.getDateTime(0));
@@ -60,9 +61,9 @@ final class DateFormatter implements ScalarFunction.Body {
             case 'r' -> builder.appendPattern("hh:mm:ss a");
             case 'v' -> builder.appendValue(IsoFields.WEEK_OF_WEEK_BASED_YEAR, 2);
             case 'x' -> builder.appendValue(IsoFields.WEEK_BASED_YEAR, 4);
-            case 'D', 'U', 'u', 'V', 'w', 'X' ->
+            case '%' -> builder.appendLiteral(specifier);
+            default ->
                 throw new CinderException(ErrorCode.UNSUPPORTED, "Date formats do not support specifier=%" + specifier);
-            default -> builder.appendLiteral(specifier);
         }
     }
 }

@@ -58,7 +58,7 @@ final class DateFunctions {
                 new ScalarFunction(2, 2, _ -> List.of(DATETIME, STRING), _ -> STRING, DateFormatter::new));
         registry.addFunction(
                 "str_to_date",
-                new ScalarFunction(2, 2, _ -> List.of(STRING), DateParser::deriveResultType, DateParser::new));
+                new ScalarFunction(2, 3, _ -> List.of(STRING), DateParser::deriveResultType, DateParser::new));
         registry.addFunction(
                 "unix_timestamp",
                 BIGINT,

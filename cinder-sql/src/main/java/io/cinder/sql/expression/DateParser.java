@@ -14,44 +14,65 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// STR_TO_DATE. It keeps the last compiled format, so it is not thread-safe.
 final class DateParser implements ScalarFunction.Body {
-    private static final Pattern TIME_SPECIFIER = Pattern.compile("%[HkhIlisSfpTr]");
-
-    private String format = "";
+    private @Nullable String format;
     private DateTimeFormatter parser = compileFormat("");
 
     /// The result is a DATE if the format is a constant without a time of day.
     static DataType deriveResultType(List<Expression> arguments) {
-        return arguments.getLast() instanceof Expression.Constant format
+        return arguments.get(1) instanceof Expression.Constant format
                         && format.text() != null
-                        && !TIME_SPECIFIER.matcher(format.text()).find()
+                        && !DatePatterns.hasSpecifier(format.text(), "HkhIlisSfpTr")
                 ? DataType.DATE
                 : DataType.DATETIME;
     }
 
-    /// Returns null if the text does not match. Like MySQL, it ignores text after the format's end.
+    /// Like MySQL, it returns null if the text does not match, and ignores text after the format's end. With a third
+    /// argument, which [ExpressionBinder] adds for values that are stored, both are errors, and only blank text is
+    /// null.
     @Override
     public @Nullable Object computeValue(Arguments row) {
-        if (!format.equals(row.getString(1))) {
-            parser = compileFormat(row.getString(1));
+        if (!row.getString(1).equals(format)) {
+            String pattern = DatePatterns.translatePattern(row.getString(1));
+            if (!DatePatterns.hasSpecifier(pattern, "Yyx")) {
+                throw DatePatterns.createError(pattern, "STR_TO_DATE requires a year");
+            }
+            parser = compileFormat(pattern);
             format = row.getString(1);
         }
+        String text = row.getString(0).strip();
+        boolean isStrict = row.getCount() > 2 && !text.isEmpty();
         try {
-            String text = row.getString(0).stripLeading();
-            LocalDateTime time = addCentury(resolveFields(parser.parse(text, new ParsePosition(0))), text);
-            return time.getYear() < 0 || time.getYear() > Casts.MAX_YEAR ? null : time;
+            return parseText(text, isStrict);
         } catch (DateTimeException mismatch) {
+            if (isStrict) {
+                throw mismatch;
+            }
             return null;
         }
     }
 
+    private LocalDateTime parseText(String text, boolean isStrict) {
+        var position = new ParsePosition(0);
+        LocalDateTime time = addCentury(resolveFields(parser.parse(text, position)), text);
+        if (time.getYear() < 0 || time.getYear() > Casts.MAX_YEAR) {
+            throw new DateTimeException("year=%d is out of range".formatted(time.getYear()));
+        }
+        if (isStrict && position.getIndex() < text.length()) {
+            throw new DateTimeException("the pattern ends at index=%d of the text".formatted(position.getIndex()));
+        }
+        if (isStrict && time.get(ChronoField.NANO_OF_SECOND) % 1_000 != 0) {
+            throw new DateTimeException("the seconds have more than 6 fractional digits");
+        }
+        return time;
+    }
+
     private static DateTimeFormatter compileFormat(String format) {
         return DateFormatter.compileFormat(
-                        format.stripLeading(),
+                        format.strip(),
                         new DateTimeFormatterBuilder().parseLenient().parseCaseInsensitive())
                 .withResolverStyle(ResolverStyle.STRICT);
     }
@@ -59,9 +80,14 @@ final class DateParser implements ScalarFunction.Body {
     /// As in MySQL, a year that is written with at most two digits is from 1970 to 2069.
     private static LocalDateTime addCentury(LocalDateTime time, String text) {
         int year = time.getYear();
-        return year < 0 || year >= 100 || text.contains("%04d".formatted(year))
-                ? time
-                : time.plusYears(year < 70 ? 2000 : 1900);
+        if (year < 0 || year >= 1000 || text.contains("%04d".formatted(year))) {
+            return time;
+        }
+        if (year >= 100) {
+            // A digit is missing, as in 2020111 for %Y%m%d.
+            throw new DateTimeException("year=%d has three digits".formatted(year));
+        }
+        return time.plusYears(year < 70 ? 2000 : 1900);
     }
 
     private static LocalDateTime resolveFields(TemporalAccessor fields) {

@@ -18,14 +18,32 @@ import java.util.stream.IntStream;
 /// Creates typed calls: it checks arguments, inserts casts, reduces synonyms and folds constants. Immutable.
 ///
 /// @param currentTime the value of `NOW()`
-public record ExpressionBinder(ZoneId timeZone, Instant currentTime) {
+public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) {
+    /// What the results are used for. A value that is stored must not silently lose information.
+    public enum Mode {
+        QUERY,
+        /// For the inputs of stored values: `STR_TO_DATE` fails unless it reads the whole text.
+        STRICT,
+        /// For stored values: also, divisions and arithmetic with text give a [TypeRules#UNBOUNDED_DECIMAL].
+        EXACT
+    }
+
+    public ExpressionBinder(ZoneId timeZone, Instant currentTime) {
+        this(timeZone, currentTime, Mode.QUERY);
+    }
+
+    public ExpressionBinder withMode(Mode newMode) {
+        return new ExpressionBinder(timeZone, currentTime, newMode);
+    }
+
     public Expression bindCall(String function, Expression... arguments) {
         return bindCall(function, List.of(arguments));
     }
 
     /// @param function a lower-case function name, or an operator
     public Expression bindCall(String function, List<Expression> arguments) {
-        Expression bound = bindSpecialForm(new Invocation(function, arguments));
+        Expression bound = bindSpecialForm(
+                new Invocation(function, NumericOperands.convertOperands(function, arguments, mode == Mode.EXACT)));
         return bound instanceof Call call ? ConstantFolder.foldCall(call) : bound;
     }
 
@@ -83,6 +101,15 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime) {
                 bindFunction(
                         call.function(),
                         DateUnit.findUnit(call.getArgument(1, 2)).isPresent() ? arguments.reversed() : arguments);
+            case "date_format", "str_to_date" -> {
+                Expression pattern = DatePatterns.translateConstant(call.getArgument(1, 2));
+                boolean isStrict = call.function().equals("str_to_date") && mode != Mode.QUERY;
+                yield bindFunction(
+                        call.function(),
+                        isStrict
+                                ? List.of(arguments.getFirst(), pattern, Constant.of("strict"))
+                                : List.of(arguments.getFirst(), pattern));
+            }
             case "unix_timestamp" ->
                 bindFunction(
                         call.function(), List.of(arguments.isEmpty() ? bindCall("now") : call.getArgument(0, 1), zone));

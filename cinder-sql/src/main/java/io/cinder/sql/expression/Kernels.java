@@ -74,11 +74,15 @@ final class Kernels {
                 values[row] = comparison.testOrder(
                         hasSameEncoding
                                 ? Vectors.compareValues(left, row, right, row)
-                                : Casts.compareValues(
-                                        requireNonNull(left.getObject(row)), requireNonNull(right.getObject(row))));
+                                : Casts.compareValues(getNumber(left, row), getNumber(right, row)));
             }
         }
         return result;
+    }
+
+    private static Object getNumber(ColumnVector vector, int row) {
+        Object value = requireNonNull(vector.getObject(row));
+        return value instanceof String text ? Casts.parseExactNumber(text) : value;
     }
 
     /// Applies `operator` to the arguments that are longs. If there is only one, it is both operands.

@@ -6,11 +6,13 @@ import static io.cinder.core.schema.DataType.DOUBLE;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
@@ -19,7 +21,21 @@ import java.util.function.DoubleUnaryOperator;
 final class NumericFunctions {
     private static final int MAX_ROUNDING_DIGITS = 400;
 
+    /// The precision of unbounded decimals. No column holds a value that long, so a rounded one is never stored as
+    /// exact.
+    private static final MathContext UNBOUNDED_RESULT = new MathContext(100);
+    /// The guard digits make `x / 3 * 3` equal `x`.
+    private static final MathContext UNBOUNDED_QUOTIENT = new MathContext(120);
+
+    private static final Set<String> ARITHMETIC_FUNCTIONS =
+            Set.of("+", "-", "*", "/", "%", "mod", "div", "round", "truncate", "floor", "ceil", "ceiling", "abs");
+
     private NumericFunctions() {}
+
+    /// Returns whether `function` computes exactly or in floating point, depending on its operands.
+    static boolean isArithmetic(String function) {
+        return ARITHMETIC_FUNCTIONS.contains(function);
+    }
 
     static void registerFunctions(FunctionLibrary.Registry registry) {
         registry.addFunction("+", defineOperator("+", row -> applyOperator(row, BigDecimal::add, Double::sum)));
@@ -46,15 +62,21 @@ final class NumericFunctions {
                         1,
                         NumericFunctions::getOperandTypes,
                         NumericFunctions::getWidenedType,
-                        () -> row -> row.getDecimal(0).abs()));
-        registry.addFunction("sign", DataType.INT, List.of(DOUBLE), row -> Math.signum(row.getDouble(0)));
+                        () -> row -> row.values()[0] instanceof Double number
+                                ? (Object) Math.abs(number)
+                                : row.getDecimal(0).abs()));
+        registry.addFunction(
+                "sign",
+                DataType.INT,
+                List.of(DOUBLE),
+                row -> Double.isNaN(row.getDouble(0)) ? null : Math.signum(row.getDouble(0)));
         registry.addFunction("sqrt", defineRealFunction(Math::sqrt));
         registry.addFunction("ln log", defineRealFunction(StrictMath::log));
         registry.addFunction("log10", defineRealFunction(StrictMath::log10));
         registry.addFunction("exp", DOUBLE, List.of(DOUBLE), row -> StrictMath.exp(row.getDouble(0)));
         registry.addFunction("pow power", DOUBLE, List.of(DOUBLE, DOUBLE), row -> {
             double power = StrictMath.pow(row.getDouble(0), row.getDouble(1));
-            return Double.isNaN(power) ? null : power;
+            return Double.isNaN(power) && !Double.isNaN(row.getDouble(0) + row.getDouble(1)) ? null : power;
         });
         registry.addFunction("least", defineExtremum(Casts::compareValues));
         registry.addFunction("greatest", defineExtremum(Collections.reverseOrder(Casts::compareValues)));
@@ -81,6 +103,9 @@ final class NumericFunctions {
     }
 
     private static Object divideValues(Arguments row) {
+        if (TypeRules.isUnbounded(row.resultType())) {
+            return row.getDecimal(0).divide(row.getDecimal(1), UNBOUNDED_QUOTIENT);
+        }
         if (row.resultType().kind() == TypeKind.DECIMAL) {
             return row.getDecimal(0).divide(row.getDecimal(1), row.resultType().scale(), RoundingMode.HALF_UP);
         }
@@ -92,12 +117,17 @@ final class NumericFunctions {
         if (row.values()[0] instanceof Double left) {
             return approximate.applyAsDouble(left, row.getDouble(1));
         }
-        return exact.apply(row.getDecimal(0), row.getDecimal(1));
+        BigDecimal result = exact.apply(row.getDecimal(0), row.getDecimal(1));
+        return TypeRules.isUnbounded(row.resultType())
+                ? result.round(UNBOUNDED_RESULT).stripTrailingZeros()
+                : result;
     }
 
     private static List<DataType> getOperandTypes(List<Expression> operands) {
         List<DataType> types = Expression.getTypes(operands);
-        return types.stream().allMatch(TypeRules::isExact) ? types : List.of(DOUBLE);
+        return types.stream().allMatch(type -> TypeRules.isExact(type) || TypeRules.isUnbounded(type))
+                ? types
+                : List.of(DOUBLE);
     }
 
     private static DataType getWidenedType(List<Expression> arguments) {
@@ -105,7 +135,7 @@ final class NumericFunctions {
         if (TypeRules.isInteger(type)) {
             return BIGINT;
         }
-        return type.kind() == TypeKind.DECIMAL ? type : DOUBLE;
+        return type.kind() == TypeKind.DECIMAL || TypeRules.isUnbounded(type) ? type : DOUBLE;
     }
 
     private static ScalarFunction defineRounding(RoundingMode mode) {
@@ -115,6 +145,9 @@ final class NumericFunctions {
                 arguments -> List.of(getWidenedType(arguments), BIGINT),
                 NumericFunctions::getRoundedType,
                 () -> row -> {
+                    if (Casts.isNonFinite(row.values()[0])) {
+                        return row.values()[0];
+                    }
                     long digitCount = row.getCount() == 1 ? 0 : row.getLong(1);
                     return row.getDecimal(0)
                             .setScale(Math.clamp(digitCount, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS), mode);
@@ -136,8 +169,9 @@ final class NumericFunctions {
 
     private static ScalarFunction defineRealFunction(DoubleUnaryOperator function) {
         return ScalarFunction.of(DOUBLE, List.of(DOUBLE), row -> {
-            double result = function.applyAsDouble(row.getDouble(0));
-            return Double.isFinite(result) ? result : null;
+            double argument = row.getDouble(0);
+            double result = function.applyAsDouble(argument);
+            return argument <= 0 && !Double.isFinite(result) ? null : result;
         });
     }
 

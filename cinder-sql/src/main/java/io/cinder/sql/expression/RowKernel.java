@@ -39,7 +39,11 @@ final class RowKernel implements Evaluator {
             meter.reserveTemporaryValues(argumentBytes[row]);
             for (int index = 0; index < values.length; index++) {
                 if (values[index] == null || !(call.arguments().get(index) instanceof Expression.Constant)) {
-                    values[index] = requireNonNull(arguments.getVector(index).getObject(row));
+                    Object argument = requireNonNull(arguments.getVector(index).getObject(row));
+                    values[index] =
+                            TypeRules.isUnbounded(call.arguments().get(index).type())
+                                    ? Casts.parseExactNumber((String) argument)
+                                    : argument;
                 }
             }
             Object value = computeValue(rowArguments);
@@ -54,6 +58,13 @@ final class RowKernel implements Evaluator {
     private @Nullable Object computeValue(Arguments arguments) {
         try {
             Object value = body.computeValue(arguments);
+            if (value != null
+                    && Casts.isNonFinite(value)
+                    && Arrays.stream(arguments.values()).noneMatch(Casts::isNonFinite)) {
+                throw new CinderException(
+                        ErrorCode.NUMERIC_OVERFLOW,
+                        "The result of '%s' is out of range for type=%s".formatted(call.function(), call.type()));
+            }
             return value == null ? null : Casts.castValue(value, call.type());
         } catch (ArithmeticException | DateTimeException | NumberFormatException failure) {
             throw new CinderException(

@@ -14,6 +14,11 @@ public final class TypeRules {
     /// The type of the NULL literal, which converts to any other. No column can have it.
     public static final DataType NULL_TYPE = new DataType(TypeKind.VARCHAR, 0, 0);
 
+    /// A decimal number with as many digits as it needs, held as text. Its bytes have neither the order nor the
+    /// equality
+    /// of its values, so it can be no key. No column can have it.
+    public static final DataType UNBOUNDED_DECIMAL = new DataType(TypeKind.STRING, DataType.MAX_STRING_BYTES, 1);
+
     /// MySQL's default for div_precision_increment.
     private static final int DIVISION_EXTRA_SCALE = 4;
 
@@ -35,16 +40,27 @@ public final class TypeRules {
         return type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE;
     }
 
+    public static boolean isNumeric(DataType type) {
+        return isExact(type) || isFloatingPoint(type) || isUnbounded(type);
+    }
+
+    public static boolean isUnbounded(DataType type) {
+        return type.equals(UNBOUNDED_DECIMAL);
+    }
+
     static boolean isTemporal(DataType type) {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.DATETIME;
     }
 
     static boolean isString(DataType type) {
-        return type.getPhysicalType() == PhysicalType.STRING;
+        return type.getPhysicalType() == PhysicalType.STRING && !isUnbounded(type);
     }
 
     /// Returns whether equal values of the two types have the same physical form.
     public static boolean hasSameEncoding(DataType left, DataType right) {
+        if (isUnbounded(left) || isUnbounded(right)) {
+            return false;
+        }
         if (isExact(left) && isExact(right)) {
             return left.scale() == right.scale() && left.getPhysicalType() == right.getPhysicalType();
         }
@@ -71,6 +87,12 @@ public final class TypeRules {
 
     /// Returns the type of an expression that yields a value of either type, such as CASE or UNION.
     public static DataType findCommonType(DataType left, DataType right) {
+        if (left.equals(HexLiterals.TYPE)) {
+            return findCommonType(right, isNumeric(right) ? DataType.BIGINT : DataType.STRING);
+        }
+        if (right.equals(HexLiterals.TYPE)) {
+            return findCommonType(left, isNumeric(left) ? DataType.BIGINT : DataType.STRING);
+        }
         if (left.equals(right) || right.equals(NULL_TYPE)) {
             return left;
         }
@@ -85,6 +107,9 @@ public final class TypeRules {
         }
         if (isFloatingPoint(left) || isFloatingPoint(right)) {
             return DataType.DOUBLE;
+        }
+        if (isUnbounded(left) || isUnbounded(right)) {
+            return UNBOUNDED_DECIMAL;
         }
         if (isInteger(left) && isInteger(right)) {
             return countIntegerDigits(left) > countIntegerDigits(right) ? left : right;
@@ -108,6 +133,9 @@ public final class TypeRules {
         checkNumeric(operator, right);
         if (operator.equals("div")) {
             return DataType.BIGINT;
+        }
+        if (isUnbounded(findCommonType(left, right))) {
+            return UNBOUNDED_DECIMAL;
         }
         if (!isExact(left) || !isExact(right)) {
             return DataType.DOUBLE;

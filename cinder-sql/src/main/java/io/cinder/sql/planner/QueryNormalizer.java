@@ -6,6 +6,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.DateUnit;
 import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.expression.HexLiterals;
 import io.cinder.sql.statement.SqlText;
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.Tokenizer;
@@ -103,6 +104,7 @@ final class QueryNormalizer {
             case QUOTED_IDENTIFIER -> quoteName(token.text());
             case STRING -> matchesAny(-1, "AS", ")") ? quoteName(token.text()) : addConstant(Constant.of(token.text()));
             case NUMBER -> isPartOfPlan() ? token.text() : addConstant(Constant.of(Casts.parseNumber(token.text())));
+            case HEXADECIMAL -> addConstant(new Constant(token.text(), HexLiterals.TYPE));
             case SYMBOL -> rewriteSymbol(token);
             case SYSTEM_VARIABLE -> throw createError("a system variable is not allowed here");
             case END -> "";

@@ -9,6 +9,7 @@ import io.cinder.sql.expression.ConstantFolder;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.expression.HexLiterals;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +34,13 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
     public Expression translateExpression(RexNode node) {
         Expression expression = translateNode(node);
         ConstantFolder.checkConstants(expression);
-        return expression;
+        if (expression.type().equals(HexLiterals.TYPE) && binder.mode() != ExpressionBinder.Mode.QUERY) {
+            // As a string, 0x31 would be stored in a numeric column as 1.
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "A hexadecimal literal can be a number or a string here: CAST it to BIGINT or CHAR");
+        }
+        return HexLiterals.resolveLiteral(expression, DataType.STRING);
     }
 
     private Expression translateNode(RexNode node) {

@@ -45,6 +45,9 @@ public final class InsertParser {
             if (value.kind() == Token.Kind.NUMBER || value.kind() == Token.Kind.STRING) {
                 return new InsertStatement.Constant(tokens.parseConstant());
             }
+            if (tokens.peekToken().kind() == Token.Kind.HEXADECIMAL) {
+                return new InsertStatement.Hexadecimal(tokens.takeToken().text());
+            }
             if (tokens.accept("NULL", "TRUE", "FALSE")) {
                 return new InsertStatement.Constant(value.matches("NULL") ? null : value.matches("TRUE"));
             }

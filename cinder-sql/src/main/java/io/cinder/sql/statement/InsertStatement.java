@@ -19,6 +19,9 @@ public record InsertStatement(QualifiedName table, @Nullable String label, List<
     /// @param value null, a `Boolean`, or the text of a string or a number
     public record Constant(@Nullable Object value) implements Item {}
 
+    /// A number or a string, depending on its column.
+    public record Hexadecimal(String digits) implements Item {}
+
     /// An expression for the query engine.
     public record Computed(String expression) implements Item {}
 

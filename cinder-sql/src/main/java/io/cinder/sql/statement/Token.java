@@ -10,6 +10,8 @@ public record Token(Kind kind, String text, int startOffset, int endOffset) {
         QUOTED_IDENTIFIER,
         STRING,
         NUMBER,
+        /// `0x41` or `X'41'`, whose text is the digits.
+        HEXADECIMAL,
         SYSTEM_VARIABLE,
         /// One character of punctuation or of an operator.
         SYMBOL,

@@ -8,10 +8,18 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Splits a statement into tokens by MySQL's lexical rules, and drops its comments.
 public final class Tokenizer {
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?+");
+
+    private static final Pattern HEXADECIMAL =
+            Pattern.compile("0x(\\p{XDigit}++)(?![\\w$\\P{ASCII}])|[xX]'(\\p{XDigit}*+)'");
+
+    /// Drivers name the character set of a literal. All of these mean that its bytes are UTF-8.
+    private static final Pattern INTRODUCER =
+            Pattern.compile("(?i)_(?:binary|utf8(?:mb[34])?)\\b\\s*+(?=['\"]|x'|0x)|n(?=')");
 
     /// A token takes about 80 bytes, so a statement of one-character tokens could otherwise exhaust the heap.
     private static final int MAX_TOKEN_COUNT = (int) Math.min(500_000, MemoryPolicy.JVM.heapBytes() / 1024);
@@ -100,6 +108,18 @@ public final class Tokenizer {
 
     private Token readToken() {
         int startOffset = offset;
+        Matcher introducer = findPrefix("_nN", INTRODUCER);
+        if (introducer != null) {
+            offset = introducer.end();
+            Token literal = readToken();
+            return new Token(literal.kind(), literal.text(), startOffset, offset);
+        }
+        Matcher hexadecimal = findPrefix("0xX", HEXADECIMAL);
+        if (hexadecimal != null) {
+            offset = hexadecimal.end();
+            return new Token(
+                    Token.Kind.HEXADECIMAL, hexadecimal.group(hexadecimal.start(1) < 0 ? 2 : 1), startOffset, offset);
+        }
         char first = sql.charAt(offset);
         if (first == '\'' || first == '"' || first == '`') {
             return readQuotedToken(first);
@@ -121,6 +141,15 @@ public final class Tokenizer {
             offset++;
         }
         return new Token(kind, sql.substring(startOffset, offset), startOffset, offset);
+    }
+
+    /// Returns the match of `pattern` at the offset. `firstCharacters` spares most tokens the matcher.
+    private @Nullable Matcher findPrefix(String firstCharacters, Pattern pattern) {
+        if (firstCharacters.indexOf(sql.charAt(offset)) < 0) {
+            return null;
+        }
+        Matcher matcher = pattern.matcher(sql).region(offset, sql.length());
+        return matcher.lookingAt() ? matcher : null;
     }
 
     /// An identifier may start with digits, as in `2027_sales`.

@@ -1,5 +1,6 @@
 package io.cinder.tests.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -149,6 +150,30 @@ class InsertTest {
             assertThat(statement.executeUpdate("INSERT INTO sales (id) VALUES (1)"))
                     .isEqualTo(1);
         }
+    }
+
+    @Test
+    void storesQuotientsAndHexadecimalLiteralsExactly() throws SQLException {
+        executeSql("CREATE TABLE transfers (amount DECIMAL(38,18), code STRING)");
+        executeSql("INSERT INTO transfers VALUES (0x31, 0x31), (1.0 / 1000000000000000000, '3000000000000000101')");
+        executeSql("INSERT INTO transfers SELECT code / 1000000000000000000, NULL FROM transfers WHERE amount < 1");
+        for (JdbcDriver driver : List.of(JdbcDriver.MYSQL, JdbcDriver.MARIADB)) {
+            try (Connection connection = driver.connect(cluster, database);
+                    PreparedStatement insert = connection.prepareStatement("INSERT INTO transfers VALUES (0, ?)")) {
+                insert.setBytes(1, "é".getBytes(UTF_8));
+                insert.executeUpdate();
+            }
+        }
+        assertThat(executeSql("INSERT INTO transfers VALUES (1.0 / 3, '')")).contains("rounding would change");
+        assertThat(executeSql("INSERT INTO transfers VALUES (1, STR_TO_DATE('31/02/2027', '%d/%m/%Y'))"))
+                .contains("FEBRUARY 31");
+        assertThat(cluster.queryRows(database, "SELECT * FROM transfers ORDER BY 1"))
+                .containsExactly(
+                        "0.000000000000000000|é",
+                        "0.000000000000000000|é",
+                        "0.000000000000000001|3000000000000000101",
+                        "3.000000000000000101|null",
+                        "49.000000000000000000|1");
     }
 
     @Test
