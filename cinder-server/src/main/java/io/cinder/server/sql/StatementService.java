@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,9 @@ public final class StatementService {
     /// The characters of all running statements: one large statement per GiB of heap.
     private static final int MAX_TOTAL_LENGTH =
             Math.toIntExact(Runtime.getRuntime().maxMemory() / ((1 << 30) / LARGE_STATEMENT_LENGTH));
+
+    /// Unlike the other settings of a dump file, this one decides what its text means.
+    private static final Pattern VERSIONED_SET_NAMES = Pattern.compile("(?i)/\\*!\\d*+ (SET NAMES \\w+)");
 
     private final Semaphore characterPermits = new Semaphore(MAX_TOTAL_LENGTH, true);
     private final NodeContext node;
@@ -135,7 +140,10 @@ public final class StatementService {
     private StatementResult dispatchStatement(TokenCursor tokens, StatementContext context) {
         // Dump files and drivers send statements that consist of one versioned comment.
         if (tokens.isAtEnd() && !context.getSql().isBlank()) {
-            return StatementResult.DONE;
+            Matcher setNames = VERSIONED_SET_NAMES.matcher(context.getSql());
+            return setNames.find() && !context.getSession().isSingleStatement()
+                    ? dispatchStatement(new TokenCursor(setNames.group(1)), context)
+                    : StatementResult.DONE;
         }
         for (Family<?> family : families) {
             Optional<StatementResult> result = family.executeIfMember(tokens, context);

@@ -209,6 +209,9 @@ class MysqlClientsTest {
         // The UTF-8 bytes of Ů are 女 in GBK.
         assertThat(runGbkScript(directory, "SELECT CHAR_LENGTH('Ů');")).contains("collationId=28");
         assertThat(runGbkScript(directory, "SELECT note FROM samples;")).contains("collationId=28");
+        assertThat(runGbkScript(directory, "/*!40101 SET NAMES gbk */;")).contains("all text is UTF-8");
+        assertThat(runGbkScript(directory, "/*!40101 SET NAMES utf8mb4 */; SELECT LOWER('Ů');"))
+                .endsWith("ů\n");
         assertThat(runGbkScript(directory, "SELECT UPPER('ascii');")).endsWith("ASCII\n");
         assertThat(runGbkScript(directory, "SET NAMES utf8mb4; SELECT LOWER('Ů');"))
                 .endsWith("ů\n");
