@@ -5,6 +5,7 @@ import io.cinder.cli.Main;
 import io.cinder.cli.support.Waits;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -25,6 +26,7 @@ public final class WithKafka {
         try (var broker = new KafkaBroker()) {
             var finished = new CountDownLatch(1);
             CompletableFuture<Integer> outageCount = List.of(arguments).contains("verify")
+                            && Collections.disjoint(List.of(arguments), List.of("-h", "--help", "--check"))
                     ? CompletableFuture.supplyAsync(() -> restartUntilFinished(broker, finished))
                     : null;
             exitCode = Main.createCommandLine()
