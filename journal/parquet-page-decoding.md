@@ -21,8 +21,7 @@ versions (parquet-testing, and files of pyarrow and fastparquet in six codecs an
 source showed:
 
 - 1.1 refuses bytes after a page's last value. fastparquet appends 8 zeros to every page of version 1, and one more to
-  booleans that fill their last byte. Cinder removes them. Such booleans in fastparquet's opt-in pages of version 2
-  are refused.
+  booleans that fill their last byte. Cinder removes them.
 - 1.1 logs a warning for each column chunk of a fastparquet file, so its logger is limited to errors.
 - 1.1 drops an annotation that does not fit its physical type, which would load a decimal without its scale. Cinder
   refuses the column.

@@ -1,10 +1,12 @@
 package io.cinder.format.parquet;
 
+import com.google.common.primitives.Bytes;
 import dev.hardwood.internal.DecodeExecutor;
 import dev.hardwood.internal.compression.CodecExpansion;
 import dev.hardwood.internal.compression.Decompressor;
 import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.internal.compression.UncompressedDecompressor;
+import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.reader.batch.Dictionary;
 import dev.hardwood.internal.reader.decode.DataPage;
@@ -84,10 +86,9 @@ final class PageStream {
                 byte[] bytes = decompressBody(page);
                 dictionary = Dictionary.parse(bytes, bytes.length, valueCount, schema.type(), schema.typeLength());
             } else if (valueCount > 0) {
-                return hasPaddedPages && header.type() == PageType.DATA_PAGE
+                return hasPaddedPages
                         ? decodePage(
-                                FastparquetPages.removePadding(header.dataPageHeader(), decompressBody(page), schema),
-                                NO_DECOMPRESSION)
+                                FastparquetPages.removePadding(header, decompressBody(page), schema), NO_DECOMPRESSION)
                         : decodePage(page, decompressors);
             }
         }
@@ -155,12 +156,28 @@ final class PageStream {
                 throw new IOException("a page of column " + schema.name() + " has a wrong checksum");
             }
         }
-        int length = header.uncompressedPageSize();
+        DataPageHeaderV2 headerV2 = header.dataPageHeaderV2();
+        ByteBuffer body = page.body();
+        if (headerV2 == null) {
+            return decompressBytes(body, header.uncompressedPageSize());
+        }
+        // Version 2 compresses at most the values, which follow the levels.
+        byte[] stored = new byte
+                [headerV2.isCompressed()
+                        ? Math.min(headerV2.definitionLevelsByteLength(), body.remaining())
+                        : body.remaining()];
+        body.get(stored);
+        return body.hasRemaining()
+                ? Bytes.concat(stored, decompressBytes(body.slice(), header.uncompressedPageSize() - stored.length))
+                : stored;
+    }
+
+    private byte[] decompressBytes(ByteBuffer compressed, int length) {
         CodecExpansion.requireWithinExpansion(
-                "uncompressed_page_size", metadata.codec(), header.compressedPageSize(), length);
+                "uncompressed_page_size", metadata.codec(), compressed.remaining(), length);
         Decompressor decompressor = decompressors.getDecompressor(metadata.codec());
         return bufferSource.decodeInPlace(
-                buffers -> decompressor.decompress(page.body(), length, new byte[length], buffers));
+                buffers -> decompressor.decompress(compressed, length, new byte[length], buffers));
     }
 
     private record SizedHeader(PageHeader header, int sizeBytes) {}

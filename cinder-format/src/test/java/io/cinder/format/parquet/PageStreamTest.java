@@ -92,6 +92,10 @@ class PageStreamTest {
                 .setOptional(RLE)
                 .addDataPage(9, PLAIN, encodeInt(4), encodeRun(1, 0), encodeRun(8, 1), values, new byte[9]);
         assertThat(readValues(file)).hasSize(9).startsWith(null, "true").doesNotContain("false");
+        var fileV2 = new ParquetFileBuilder(BOOLEAN)
+                .setWriterName("fastparquet-python")
+                .addDataPageV2(8, values, new byte[1]);
+        assertThat(readValues(fileV2)).hasSize(8).containsOnly("true");
     }
 
     @Test

@@ -99,6 +99,13 @@ final class ParquetFileBuilder {
                 Map.of(1, 0, 5, Map.of(1, valueCount, 2, encoding, 3, levelEncoding, 4, RLE)), Bytes.concat(parts));
     }
 
+    /// Adds a PLAIN page of version 2 to a required column.
+    ParquetFileBuilder addDataPageV2(int valueCount, byte[]... parts) throws IOException {
+        rowCount += valueCount;
+        return addPage(
+                Map.of(1, 3, 8, Map.of(1, valueCount, 2, 0, 3, valueCount, 4, PLAIN, 5, 0, 6, 0)), Bytes.concat(parts));
+    }
+
     MemoryInput buildFile() {
         long sizeBytes = pages.size();
         long offset = MAGIC.length;
