@@ -26,6 +26,7 @@ import io.cinder.server.memory.ClientMemory;
 import io.cinder.server.memory.MemoryMetrics;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.CachingAccountDirectory;
+import io.cinder.server.security.LoginLimiter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -111,7 +112,10 @@ final class ServerProcess {
         coordinator = createOnEventLoop(
                 () -> new RetryingCoordinatorClient(environment, rpc, List.copyOf(options.coordinators.values())));
         authenticator = new Authenticator(
-                options.rootPasswordHash, options.clusterSecret, new CachingAccountDirectory(scheduler, coordinator));
+                options.rootPasswordHash,
+                options.clusterSecret,
+                new CachingAccountDirectory(scheduler, coordinator),
+                new LoginLimiter(scheduler::getNanoTime, registry));
         MemoryMetrics.registerGauges(environment.memory(), registry);
         JvmMetrics.builder().register(registry);
     }

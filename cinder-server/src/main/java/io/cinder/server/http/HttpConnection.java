@@ -51,6 +51,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /// Volatile for [#isIdle].
     private volatile @Nullable HttpExchange current;
 
+    /// The `user:password` of the last request, if it was accepted. Any thread may use this.
+    volatile @Nullable String acceptedCredentials;
+
     private @Nullable BodyListener bodyListener;
     /// The last write of the current response; null until the response is complete.
     private @Nullable ChannelFuture responseEnd;

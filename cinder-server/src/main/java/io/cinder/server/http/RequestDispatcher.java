@@ -52,7 +52,7 @@ final class RequestDispatcher {
             collectBody(route, exchange, 0);
             return;
         }
-        var _ = authenticateRequest(exchange)
+        var _ = authenticateRequest(connection, exchange)
                 .whenComplete((account, failure) -> connection.runIfCurrent(exchange, () -> {
                     if (failure != null) {
                         route.reportError(exchange, CinderException.from(failure));
@@ -107,7 +107,7 @@ final class RequestDispatcher {
         exchange.sendError(status, new CinderException(ErrorCode.INVALID_ARGUMENT, message));
     }
 
-    private CompletableFuture<UserAccount> authenticateRequest(HttpExchange exchange) {
+    private CompletableFuture<UserAccount> authenticateRequest(HttpConnection connection, HttpExchange exchange) {
         if (isCrossOrigin(exchange)) {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.ACCESS_DENIED, "Access denied: the Origin header does not match the Host header"));
@@ -121,8 +121,13 @@ final class RequestDispatcher {
                     ErrorCode.AUTHENTICATION_FAILED,
                     "Access denied: the request needs Basic authentication, as in curl -u USER:PASSWORD"));
         }
-        return authenticator.authenticatePassword(
-                credentials.substring(0, separatorIndex), credentials.substring(separatorIndex + 1));
+        String userName = credentials.substring(0, separatorIndex);
+        String password = credentials.substring(separatorIndex + 1);
+        CompletableFuture<UserAccount> account = credentials.equals(connection.acceptedCredentials)
+                ? authenticator.reauthenticatePassword(userName, password)
+                : authenticator.authenticatePassword(userName, password, connection.getClientAddress());
+        return account.whenComplete(
+                (_, failure) -> connection.acceptedCredentials = failure == null ? credentials : null);
     }
 
     /// A browser attaches remembered Basic credentials to requests that another site's page makes.

@@ -75,7 +75,7 @@ final class MysqlHandshake {
         }
         return new Login(
                 authenticator
-                        .authenticateMysqlResponse(userName, challenge, proof)
+                        .authenticateMysqlResponse(userName, challenge, proof, channel.getClientAddress())
                         .join(),
                 databaseName,
                 collationId);

@@ -6,19 +6,24 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.user.UserAccount;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /// Checks credentials without blocking the caller. Thread-safe.
@@ -33,9 +38,17 @@ public final class Authenticator implements AutoCloseable {
     /// Bounds the wait for a first login to several seconds.
     private static final int MAX_QUEUED_CHECKS = 64;
 
+    /// @param isWrongGuess false for a right password, and for a wrong one that a misconfigured client repeats
+    private record Check(boolean isWrongGuess, Supplier<CompletableFuture<Boolean>> result) {
+        static Check of(boolean matches) {
+            return new Check(!matches, () -> CompletableFuture.completedFuture(matches));
+        }
+    }
+
     private final UserAccount root;
     private final String clusterSecret;
     private final AccountDirectory directory;
+    private final LoginLimiter limiter;
     private final HashFunction cacheKeyFunction = Hashing.hmacSha256(new SecureRandom().generateSeed(32));
     /// Separate from `recentChecks`, so that failed attempts cannot evict verified credentials.
     private final Set<HashCode> verifiedCredentials = Collections.newSetFromMap(createCache(MAX_VERIFIED_CREDENTIALS));
@@ -49,25 +62,41 @@ public final class Authenticator implements AutoCloseable {
             new ArrayBlockingQueue<>(MAX_QUEUED_CHECKS),
             Thread.ofPlatform().name("password-hash").daemon().factory());
 
-    public Authenticator(PasswordHash rootPasswordHash, String clusterSecret, AccountDirectory directory) {
+    public Authenticator(
+            PasswordHash rootPasswordHash, String clusterSecret, AccountDirectory directory, LoginLimiter limiter) {
         this.root = UserAccount.createRoot(rootPasswordHash.toString());
         this.clusterSecret = clusterSecret;
         this.directory = directory;
+        this.limiter = limiter;
     }
 
-    public CompletableFuture<UserAccount> authenticatePassword(String userName, String password) {
+    /// @param clientAddress the host and port of the client
+    public CompletableFuture<UserAccount> authenticatePassword(String userName, String password, String clientAddress) {
+        return authenticateClient(userName, clientAddress, account -> preparePasswordCheck(account, password));
+    }
+
+    /// Checks a password that its connection has already logged in with. That is no guess, so the guesses of other
+    /// clients on the same host do not limit it.
+    public CompletableFuture<UserAccount> reauthenticatePassword(String userName, String password) {
         return getAccount(userName)
-                .thenCompose(account ->
-                        checkPassword(account, password).thenApply(matches -> requireMatch(account, matches)));
+                .thenCompose(account -> preparePasswordCheck(account, password)
+                        .result()
+                        .get()
+                        .thenApply(matches -> {
+                            if (!matches) {
+                                throw createFailure(userName);
+                            }
+                            return account;
+                        }));
     }
 
     public CompletableFuture<UserAccount> authenticateMysqlResponse(
-            String userName, byte[] challenge, byte[] response) {
-        return getAccount(userName)
-                .thenApply(account -> requireMatch(
-                        account,
-                        PasswordHash.parse(account.passwordHash())
-                                .matchesMysqlResponse(challenge, response, clusterSecret)));
+            String userName, byte[] challenge, byte[] response, String clientAddress) {
+        return authenticateClient(
+                userName,
+                clientAddress,
+                account -> Check.of(PasswordHash.parse(account.passwordHash())
+                        .matchesMysqlResponse(challenge, response, clusterSecret)));
     }
 
     /// Returns the stored form of `password`. It is slow, and runs on the calling thread.
@@ -77,22 +106,50 @@ public final class Authenticator implements AutoCloseable {
 
     /// Returns the current state of an account, or fails with `AUTHENTICATION_FAILED` if there is none.
     public CompletableFuture<UserAccount> getAccount(String userName) {
-        if (userName.equals(root.name())) {
-            return CompletableFuture.completedFuture(root);
-        }
-        return directory.findAccount(userName).thenApply(account -> account.orElseThrow(() -> createFailure(userName)));
+        return findAccount(userName).thenApply(account -> account.orElseThrow(() -> createFailure(userName)));
     }
 
-    private CompletableFuture<Boolean> checkPassword(UserAccount account, String password) {
+    private CompletableFuture<Optional<UserAccount>> findAccount(String userName) {
+        return userName.equals(root.name())
+                ? CompletableFuture.completedFuture(Optional.of(root))
+                : directory.findAccount(userName);
+    }
+
+    private CompletableFuture<UserAccount> authenticateClient(
+            String userName, String clientAddress, Function<UserAccount, Check> checkFactory) {
+        return findAccount(userName).thenCompose(account -> {
+            var client = new LoginLimiter.Client(
+                    account.map(UserAccount::name).orElse(null),
+                    HostAndPort.fromString(clientAddress).getHost());
+            Check check = account.map(checkFactory).orElseGet(() -> Check.of(false));
+            Duration delay = limiter.admitLogin(client, check.isWrongGuess());
+            Executor executor = delay.isZero()
+                    ? Runnable::run
+                    : CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS);
+            return check.result()
+                    .get()
+                    .thenApplyAsync(
+                            matches -> {
+                                if (!matches) {
+                                    limiter.reportFailure(client);
+                                    throw createFailure(userName);
+                                }
+                                return account.orElseThrow();
+                            },
+                            executor);
+        });
+    }
+
+    private Check preparePasswordCheck(UserAccount account, String password) {
         // The key covers the stored hash, so a password change invalidates the entry.
         HashCode key = cacheKeyFunction.hashString(account.passwordHash() + ":" + password, UTF_8);
         if (verifiedCredentials.contains(key)) {
-            return CompletableFuture.completedFuture(true);
+            return Check.of(true);
         }
         PasswordHash hash = PasswordHash.parse(account.passwordHash());
         if (hash.matchesVerifier(password, clusterSecret)) {
             verifiedCredentials.add(key);
-            return CompletableFuture.completedFuture(true);
+            return Check.of(true);
         }
         Supplier<Boolean> check = () -> {
             boolean matches = hash.matchesPassword(password);
@@ -101,19 +158,16 @@ public final class Authenticator implements AutoCloseable {
             }
             return matches;
         };
+        return new Check(!recentChecks.containsKey(key), () -> submitSlowCheck(key, check));
+    }
+
+    private CompletableFuture<Boolean> submitSlowCheck(HashCode key, Supplier<Boolean> check) {
         try {
             return recentChecks.computeIfAbsent(key, _ -> CompletableFuture.supplyAsync(check, hashExecutor));
         } catch (RejectedExecutionException _) {
             throw new CinderException(
                     ErrorCode.OVERLOADED, "More than %d password checks are queued".formatted(MAX_QUEUED_CHECKS));
         }
-    }
-
-    private static UserAccount requireMatch(UserAccount account, boolean matches) {
-        if (!matches) {
-            throw createFailure(account.name());
-        }
-        return account;
     }
 
     private static CinderException createFailure(String userName) {

@@ -15,9 +15,11 @@ import io.cinder.core.memory.MemoryShare;
 import io.cinder.server.memory.ClientMemory;
 import io.cinder.server.memory.StatementBudget;
 import io.cinder.server.security.Authenticator;
+import io.cinder.server.security.LoginLimiter;
 import io.cinder.server.security.PasswordHash;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -51,7 +53,8 @@ class HttpServerTest {
     private static final Authenticator AUTHENTICATOR = new Authenticator(
             PasswordHash.create("päss:word", "secret"),
             "secret",
-            _ -> CompletableFuture.completedFuture(Optional.empty()));
+            _ -> CompletableFuture.completedFuture(Optional.empty()),
+            new LoginLimiter(System::nanoTime, new PrometheusRegistry()));
 
     private final MemoryBudget memory = new MemoryBudget(new MemoryPolicy(512 << 20));
     private final ClientMemory clientMemory = ClientMemory.createIn(memory);
