@@ -25,7 +25,6 @@ import io.cinder.server.push.DiscoveryRoutes;
 import io.cinder.server.push.DorisTransactionRoutes;
 import io.cinder.server.push.HttpPushes;
 import io.cinder.server.push.PushRoutes;
-import io.cinder.server.push.ReusedLabelFence;
 import io.cinder.server.push.StarRocksTransactionRoutes;
 import io.cinder.server.push.TransactionGateway;
 import io.cinder.server.routine.RoutineLoadExecutor;
@@ -172,8 +171,7 @@ public final class NodeServer {
         var transactions = new TransactionGateway(loader);
         new PushRoutes(httpPushes).registerRoutes(router);
         new DorisTransactionRoutes(transactions).registerRoutes(router);
-        ReusedLabelFence fence = process.createOnEventLoop(() -> new ReusedLabelFence(node));
-        new StarRocksTransactionRoutes(transactions, httpPushes, fence).registerRoutes(router);
+        new StarRocksTransactionRoutes(transactions, httpPushes).registerRoutes(router);
         new DiscoveryRoutes(node.metadata()).registerRoutes(router);
         new SqlRoutes(statements).registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);

@@ -42,11 +42,17 @@ public final class TwoPhaseTransactions {
 
     private final TransactionContext context;
     private final TransactionFactory factory;
+    private final ReusedLabelFence fence;
     private long lastWriterNumber;
 
     TwoPhaseTransactions(TransactionContext context, TransactionFactory factory) {
         this.context = context;
         this.factory = factory;
+        this.fence = new ReusedLabelFence(context.node());
+    }
+
+    public ReusedLabelFence getFence() {
+        return fence;
     }
 
     /// Opens a transaction that waits for writes.

@@ -9,6 +9,7 @@ import io.cinder.format.OptionReader;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushRequest;
+import io.cinder.load.transaction.ReusedLabelFence;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadSource;
@@ -29,10 +30,10 @@ public final class StarRocksTransactionRoutes {
     private final HttpPushes pushes;
     private final ReusedLabelFence fence;
 
-    public StarRocksTransactionRoutes(TransactionGateway gateway, HttpPushes pushes, ReusedLabelFence fence) {
+    public StarRocksTransactionRoutes(TransactionGateway gateway, HttpPushes pushes) {
         this.gateway = gateway;
         this.pushes = pushes;
-        this.fence = fence;
+        this.fence = gateway.getFence();
     }
 
     public void registerRoutes(Router router) {
@@ -69,12 +70,7 @@ public final class StarRocksTransactionRoutes {
         TransactionStatus status = response.status();
         Map<String, Object> fields = formatSuccess(label, status);
         switch (response.outcome()) {
-            case OPENED -> {
-                if (status.holdsReusedLabel()) {
-                    fence.admitClient(exchange, status.id());
-                }
-                exchange.sendJson(200, fields);
-            }
+            case OPENED -> exchange.sendJson(200, fields);
             case LABEL_HELD -> {
                 PushResponses.addLabelHolder(fields, label.text(), status.id(), status.state());
                 fields.put("Status", "LABEL_ALREADY_EXISTS");
@@ -103,11 +99,14 @@ public final class StarRocksTransactionRoutes {
 
     private void appendRows(HttpExchange exchange, PushRequest request, TransactionStatus status) {
         if (TransactionAddressing.isAmbiguous(exchange, status)) {
-            fence.checkSender(exchange, status.id());
+            fence.checkSender(TransactionAddressing.getSender(exchange), status.id());
             TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
             return;
         }
-        ReusedLabelFence.checkOnlyLoad(exchange, status);
+        // The ID that a redirect adds to the query does not show that the client knew it.
+        if (exchange.findHeader(TransactionAddressing.ID_PARAMETER).isEmpty()) {
+            ReusedLabelFence.checkOnlyLoad(status);
+        }
         pushes.appendRows(exchange, request, status, (outcome, fields) -> {
             fields.put(
                     "Status",
@@ -121,7 +120,7 @@ public final class StarRocksTransactionRoutes {
         if (TransactionAddressing.isAmbiguous(exchange, status)) {
             // A restored job commits its prepared transactions from any host.
             if (status.state() == LabelState.PREPARE) {
-                fence.checkPrepare(exchange, status);
+                fence.checkPrepare(TransactionAddressing.getSender(exchange), status);
             }
             TransactionAddressing.sendRedirect(exchange, TransactionAddressing.ID_PARAMETER, status.id());
         } else {

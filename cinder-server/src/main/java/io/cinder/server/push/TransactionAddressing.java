@@ -1,11 +1,13 @@
 package io.cinder.server.push;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.load.transaction.ReusedLabelFence;
 import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.server.http.HttpExchange;
@@ -61,6 +63,15 @@ final class TransactionAddressing {
             }
             return new TransactionId(id);
         });
+    }
+
+    /// `X-Forwarded-For` needs no trusted proxy: a client that forges it could as well send `txn_id`.
+    static ReusedLabelFence.Sender getSender(HttpExchange exchange) {
+        String host = exchange.findHeader("x-forwarded-for")
+                .map(hosts -> hosts.split(",", 2)[0].strip())
+                .orElseGet(() ->
+                        HostAndPort.fromString(exchange.getClientAddress()).getHost());
+        return new ReusedLabelFence.Sender(host, exchange.getArrivalNanos());
     }
 
     /// The body is for a client that follows no redirects.

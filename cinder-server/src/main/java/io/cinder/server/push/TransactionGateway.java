@@ -8,6 +8,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
 import io.cinder.load.push.PushRequest;
+import io.cinder.load.transaction.ReusedLabelFence;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.load.transaction.TwoPhaseTransactions;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -45,7 +46,18 @@ public final class TransactionGateway {
         account.checkPrivilege(Privilege.LOAD, request.databaseName(), request.tableName());
         TransactionId previousId = TransactionAddressing.findId(exchange, TransactionAddressing.PREVIOUS_ID_PARAMETER)
                 .orElse(null);
-        return awaitStep(() -> transactions.beginTransaction(request, idleTimeout, previousId));
+        BeginTwoPhase.Response response =
+                awaitStep(() -> transactions.beginTransaction(request, idleTimeout, previousId));
+        if (response.outcome() == BeginTwoPhase.Outcome.OPENED
+                && response.status().holdsReusedLabel()) {
+            String clientHost = TransactionAddressing.getSender(exchange).host();
+            awaitStep(() -> getFence().admitClient(response.status().id(), clientHost));
+        }
+        return response;
+    }
+
+    ReusedLabelFence getFence() {
+        return transactions.getFence();
     }
 
     /// Finds the transaction that a load names. The caller has checked the privilege on the table of `request`.

@@ -1,26 +1,27 @@
-package io.cinder.server.push;
+package io.cinder.load.transaction;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.net.HostAndPort;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.node.NodeContext;
-import io.cinder.protocol.node.NodeResponses;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.twophase.TransactionStatus;
-import io.cinder.server.http.HttpExchange;
 import java.time.Duration;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/// Keeps the requests of an earlier client out of a transaction that reuses its label. Thread-safe.
+/// Keeps the requests of an earlier client out of a transaction that reuses its label. Any thread may check a request.
 ///
 /// A redirect stops only a request that its client has abandoned, but the threads of a failed Flink task can still be
 /// waiting for theirs. So a node accepts a load or prepare that names a reused label only if it arrived after the
@@ -46,63 +47,75 @@ public final class ReusedLabelFence {
     @TypeId(716)
     record AdmitClient(TransactionId transactionId, String clientHost) implements Request<Empty> {}
 
+    /// The origin of a request.
+    ///
+    /// @param arrivalNanos when the node had read the request's headers, on the clock of its scheduler
+    public record Sender(String host, long arrivalNanos) {}
+
     private record Admission(String clientHost, long startNanos) {}
 
     private final NodeContext node;
     private final Cache<TransactionId, Admission> admissions =
             CacheBuilder.newBuilder().maximumSize(MAX_ADMISSION_COUNT).build();
 
-    /// Call this on the event loop.
-    public ReusedLabelFence(NodeContext node) {
+    ReusedLabelFence(NodeContext node) {
         this.node = node;
+        Scheduler scheduler = node.environment().scheduler();
         node.rpc()
                 .registerHandler(
                         DrainRequests.class,
-                        _ -> Futures.completeAfter(node.environment().scheduler(), DRAIN_DELAY)
-                                .thenApply(_ -> Empty.INSTANCE));
+                        _ -> Futures.completeAfter(scheduler, DRAIN_DELAY).thenApply(_ -> Empty.INSTANCE));
         node.rpc().registerHandler(AdmitClient.class, request -> {
-            admissions.put(request.transactionId(), new Admission(request.clientHost(), System.nanoTime()));
+            admissions.put(request.transactionId(), new Admission(request.clientHost(), scheduler.getNanoTime()));
             return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
     }
 
-    /// Makes the responsive nodes accept later requests from the client of `begin`. It blocks.
-    void admitClient(HttpExchange begin, TransactionId id) {
-        Set<String> drainedNodeNames = NodeResponses.collectResponses(node, new DrainRequests(), CALL_TIMEOUT)
-                .responsesByNodeName()
-                .keySet();
-        NodeResponses.collectResponses(
-                node, drainedNodeNames::contains, new AdmitClient(id, getClientHost(begin)), CALL_TIMEOUT);
+    /// Makes the responsive nodes accept later requests from `clientHost`. Call this on the event loop.
+    public CompletableFuture<Void> admitClient(TransactionId id, String clientHost) {
+        return callNodes(node.metadata().getCachedNodes(), new DrainRequests())
+                .thenCompose(drainedNodes -> callNodes(drainedNodes, new AdmitClient(id, clientHost)))
+                .thenAccept(_ -> {});
     }
 
-    void checkSender(HttpExchange request, TransactionId id) {
+    /// Returns the nodes that answered.
+    private CompletableFuture<List<NodeDescriptor>> callNodes(
+            Collection<NodeDescriptor> peers, Request<Empty> request) {
+        List<NodeDescriptor> responders = new ArrayList<>();
+        return Futures.allOf(peers.stream()
+                        .map(peer -> node.rpc()
+                                .call(peer.address(), request, CALL_TIMEOUT)
+                                .thenRun(() -> responders.add(peer))
+                                .exceptionally(_ -> null))
+                        .toList())
+                .thenApply(_ -> responders);
+    }
+
+    public void checkSender(Sender sender, TransactionId id) {
         Admission admission = admissions.getIfPresent(id);
-        if (admission == null || request.getArrivalNanos() - admission.startNanos() < 0) {
+        if (admission == null || sender.arrivalNanos() - admission.startNanos() < 0) {
             throw createRefusal(id, "this node cannot confirm that the request arrived after the begin");
         }
-        String clientHost = getClientHost(request);
-        if (!clientHost.equals(admission.clientHost())) {
+        if (!sender.host().equals(admission.clientHost())) {
             throw createRefusal(
                     id,
                     "the request came from host %s, but the begin from host %s"
-                            .formatted(clientHost, admission.clientHost()));
+                            .formatted(sender.host(), admission.clientHost()));
         }
     }
 
     /// Checks a request that would end the loads of a transaction. An earlier client's would prepare rows that are not
     /// a whole batch: none, or only the first loads of a client that sends the ID.
-    void checkPrepare(HttpExchange request, TransactionStatus status) {
-        checkSender(request, status.id());
+    public void checkPrepare(Sender sender, TransactionStatus status) {
+        checkSender(sender, status.id());
         if (getLoadCount(status) != 1) {
             throw createRefusal(status.id(), "this one has loadCount=%d instead of 1".formatted(getLoadCount(status)));
         }
     }
 
-    /// The load must then start from this `status`. The ID that a redirect adds to the query does not exempt it.
-    static void checkOnlyLoad(HttpExchange load, TransactionStatus status) {
-        if (status.holdsReusedLabel()
-                && load.findHeader(TransactionAddressing.ID_PARAMETER).isEmpty()
-                && getLoadCount(status) > 0) {
+    /// Checks a load whose client knows only the label. The load must then start from this `status`.
+    public static void checkOnlyLoad(TransactionStatus status) {
+        if (status.holdsReusedLabel() && getLoadCount(status) > 0) {
             throw createRefusal(status.id(), "this one already has a load, which may be from the earlier client");
         }
     }
@@ -116,13 +129,5 @@ public final class ReusedLabelFence {
                 ErrorCode.INVALID_TRANSACTION_STATE,
                 "Cannot select transactionId=%s by label: an earlier transaction had the same label, and %s. Roll back, and then send the header txn_id with every request, or use a new label, as the Flink connector does with sink.exactly-once.enable-label-gen=false"
                         .formatted(id, cause));
-    }
-
-    /// The header needs no trusted proxy: a client that forges it could as well send `txn_id`.
-    private static String getClientHost(HttpExchange exchange) {
-        return exchange.findHeader("x-forwarded-for")
-                .map(hosts -> hosts.split(",", 2)[0].strip())
-                .orElseGet(() ->
-                        HostAndPort.fromString(exchange.getClientAddress()).getHost());
     }
 }
