@@ -1,6 +1,6 @@
 package io.cinder.coordinator.consensus;
 
-import io.microraft.impl.state.RaftState;
+import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -29,10 +29,10 @@ final class ConsensusMetrics {
     void updateGauges(@Nullable RaftSession session) {
         leader.set(session != null && session.isLeader() ? 1 : 0);
         if (session != null) {
-            RaftState state = session.getNode().state();
-            term.set(state.term());
-            commitIndex.set((double) state.commitIndex());
-            snapshotIndex.set((double) state.log().snapshotIndex());
+            RaftNodeAdapter node = session.getNode();
+            term.set(node.getTerm());
+            commitIndex.set((double) node.getCommitIndex());
+            snapshotIndex.set((double) node.getSnapshotIndex());
         }
     }
 

@@ -1,8 +1,7 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.protocol.rpc.Empty;
-import io.microraft.impl.log.RaftLog;
-import io.microraft.impl.state.RaftState;
 import io.microraft.report.RaftGroupMembers;
 import java.io.IOException;
 
@@ -17,14 +16,14 @@ final class LogCompactor {
     private final MemberContext context;
     private final MemberStorage storage;
     private final RaftExecutor executor;
-    private final RaftState state;
+    private final RaftNodeAdapter node;
     private boolean flushing;
 
-    LogCompactor(MemberContext context, MemberStorage storage, RaftExecutor executor, RaftState state) {
+    LogCompactor(MemberContext context, MemberStorage storage, RaftExecutor executor, RaftNodeAdapter node) {
         this.context = context;
         this.storage = storage;
         this.executor = executor;
-        this.state = state;
+        this.node = node;
     }
 
     /// Returns the number at whose multiples MicroRaft takes a snapshot, unless it finds one there.
@@ -43,13 +42,13 @@ final class LogCompactor {
             return;
         }
         flushing = true;
-        long currentIndex = state.log().snapshotIndex();
+        long currentIndex = node.getSnapshotIndex();
         executor.addCallback(
                 context.runInBackground(() -> prepareSnapshot(currentIndex)),
                 _ -> {
                     flushing = false;
                     if (isSnapshotDue()) {
-                        takeSnapshot(state.lastApplied());
+                        takeSnapshot(node.getAppliedIndex());
                     }
                 },
                 executor::reportFailure);
@@ -63,10 +62,10 @@ final class LogCompactor {
     }
 
     private boolean isSnapshotDue() {
-        long snapshotIndex = state.log().snapshotIndex();
-        long appliedCount = state.lastApplied() - snapshotIndex;
+        long snapshotIndex = node.getSnapshotIndex();
+        long appliedCount = node.getAppliedIndex() - snapshotIndex;
         // A snapshot records that a member change is committed, so that restarts no longer need the previous members.
-        boolean membersChanged = state.committedGroupMembers().getLogIndex() > Math.max(1, snapshotIndex);
+        boolean membersChanged = node.getApi().getCommittedMembers().getLogIndex() > Math.max(1, snapshotIndex);
         return membersChanged
                 || appliedCount >= context.config().snapshotEntryCount()
                 || (appliedCount > 0
@@ -75,19 +74,18 @@ final class LogCompactor {
 
     private void takeSnapshot(long logIndex) {
         executor.runGuarded(() -> {
-            RaftLog log = state.log();
-            RaftGroupMembers members = state.committedGroupMembers();
+            RaftGroupMembers members = node.getApi().getCommittedMembers();
             var snapshot = new LogSnapshot(
-                    new LogPosition(log.getLogEntry(logIndex).getTerm(), logIndex),
+                    new LogPosition(node.getEntryTerm(logIndex), logIndex),
                     MemberList.of(members.getLogIndex(), members.getMembers(), members.getVotingMembers()));
             context.store()
                     .createCheckpoint(CheckpointDirectories.prepareSnapshotPath(
                             context.environment().disk(), logIndex));
             storage.saveSnapshot(snapshot);
             // The entries since the previous snapshot stay in memory for followers that lag a little.
-            long discardedIndex =
-                    Math.max(log.snapshotIndex(), logIndex - context.config().snapshotEntryCount());
-            log.setSnapshot(RaftModels.toSnapshotEntry(snapshot), discardedIndex);
+            long discardedIndex = Math.max(
+                    node.getSnapshotIndex(), logIndex - context.config().snapshotEntryCount());
+            node.replaceSnapshot(RaftModels.toSnapshotEntry(snapshot), discardedIndex);
         });
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
@@ -13,8 +14,6 @@ import io.cinder.protocol.membership.ListCoordinators.Role;
 import io.cinder.protocol.rpc.Empty;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,7 @@ final class MembershipService {
 
     private final Scheduler scheduler;
     private final RaftSession session;
-    private final RaftNodeImpl node;
+    private final RaftNodeAdapter node;
     private final PeerProber prober;
     private long previousCommitIndex = Long.MAX_VALUE;
 
@@ -44,8 +43,10 @@ final class MembershipService {
     /// Works on a follower too.
     GetCoordinatorAddresses.Response getAddresses() {
         return new GetCoordinatorAddresses.Response(
-                node.getCommittedMembers().getLogIndex(),
-                PlaceholderVoter.listRealMembers(node.getCommittedMembers().getMembers()).stream()
+                node.getApi().getCommittedMembers().getLogIndex(),
+                PlaceholderVoter.listRealMembers(
+                                node.getApi().getCommittedMembers().getMembers())
+                        .stream()
                         .map(GroupMember::address)
                         .toList());
     }
@@ -93,7 +94,7 @@ final class MembershipService {
     void promoteLearner() {
         if (session.isLeader() && !isChangePending()) {
             streamMembers()
-                    .filter(member -> !node.state().isVotingMember(member) && isResponsive(member))
+                    .filter(member -> !node.isVoter(member) && isResponsive(member))
                     .filter(member -> describeMember(member).logIndex() >= Math.max(1, previousCommitIndex))
                     .findFirst()
                     // After a failure, the next call or the next leader tries again.
@@ -103,7 +104,7 @@ final class MembershipService {
                             _ -> {},
                             _ -> {}));
         }
-        previousCommitIndex = node.state().commitIndex();
+        previousCommitIndex = node.getCommitIndex();
     }
 
     /// Asks the most up-to-date eligible follower to take over. Completes normally also if there is none, or it fails.
@@ -112,7 +113,7 @@ final class MembershipService {
                 .filter(isEligible)
                 .filter(this::isResponsive)
                 .max(Comparator.comparingLong(member -> describeMember(member).logIndex()))
-                .map(successor -> session.trackCall(node.transferLeadership(successor), ErrorCode.NOT_LEADER)
+                .map(successor -> session.trackCall(node.getApi().transferLeadership(successor), ErrorCode.NOT_LEADER)
                         .handle((_, _) -> Empty.INSTANCE))
                 .orElse(CompletableFuture.completedFuture(Empty.INSTANCE));
     }
@@ -129,13 +130,12 @@ final class MembershipService {
                 return CompletableFuture.completedFuture(member);
             }
         }
-        var learner = new GroupMember(
-                request.name(), request.address(), node.state().log().lastLogOrSnapshotIndex());
+        var learner = new GroupMember(request.name(), request.address(), node.getLastIndex());
         return changeMember(learner, MembershipChangeMode.ADD_LEARNER).thenApply(_ -> learner);
     }
 
     private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotion, int pollCount) {
-        if (node.getCommittedMembers().isVotingMember(member)) {
+        if (node.getApi().getCommittedMembers().getVotingMembers().contains(member)) {
             promotion.complete(Empty.INSTANCE);
         } else if (!session.isLeader() || pollCount == MAX_PROMOTION_POLL_COUNT) {
             promotion.completeExceptionally(new CinderException(
@@ -166,14 +166,14 @@ final class MembershipService {
 
     private CompletableFuture<Empty> changeMember(GroupMember member, MembershipChangeMode mode) {
         checkNoChangePending();
-        long expectedIndex = node.getCommittedMembers().getLogIndex();
-        return session.trackCall(node.changeMembership(member, mode, expectedIndex), ErrorCode.OUTCOME_UNKNOWN)
+        long expectedIndex = node.getApi().getCommittedMembers().getLogIndex();
+        return session.trackCall(node.getApi().changeMembership(member, mode, expectedIndex), ErrorCode.OUTCOME_UNKNOWN)
                 .thenApply(_ -> Empty.INSTANCE);
     }
 
     /// A leadership transfer counts, because MicroRaft fails if its target is removed meanwhile.
     private boolean isChangePending() {
-        return node.getStatus() != RaftNodeStatus.ACTIVE || node.state().leadershipTransferState() != null;
+        return node.getApi().getStatus() != RaftNodeStatus.ACTIVE || node.isTransferringLeadership();
     }
 
     private void checkNoChangePending() {
@@ -184,20 +184,15 @@ final class MembershipService {
     }
 
     private CoordinatorStatus describeMember(GroupMember member) {
-        FollowerState follower = node.state().leaderState().getFollowerStateOrNull(member);
+        RaftNodeAdapter.FollowerProgress follower = node.findProgress(member).orElse(null);
         if (follower == null) {
-            return new CoordinatorStatus(
-                    member.name(),
-                    member.address(),
-                    Role.LEADER,
-                    true,
-                    node.state().log().lastLogOrSnapshotIndex());
+            return new CoordinatorStatus(member.name(), member.address(), Role.LEADER, true, node.getLastIndex());
         }
         return new CoordinatorStatus(
                 member.name(),
                 member.address(),
-                node.state().isVotingMember(member) ? Role.FOLLOWER : Role.LEARNER,
-                session.getTiming().isRecent(follower.responseTimestamp()),
+                node.isVoter(member) ? Role.FOLLOWER : Role.LEARNER,
+                session.getTiming().isRecent(follower.responseMillis()),
                 follower.matchIndex());
     }
 
@@ -206,10 +201,12 @@ final class MembershipService {
     }
 
     private Stream<GroupMember> streamMembers() {
-        return PlaceholderVoter.listRealMembers(node.state().members()).stream();
+        return PlaceholderVoter.listRealMembers(
+                node.getApi().getEffectiveMembers().getMembers())
+                .stream();
     }
 
     private Stream<GroupMember> streamVotersExcept(GroupMember excluded) {
-        return streamMembers().filter(member -> node.state().isVotingMember(member) && !member.equals(excluded));
+        return streamMembers().filter(member -> node.isVoter(member) && !member.equals(excluded));
     }
 }

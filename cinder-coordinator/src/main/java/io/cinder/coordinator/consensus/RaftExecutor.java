@@ -3,14 +3,13 @@ package io.cinder.coordinator.consensus;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
+import io.cinder.coordinator.consensus.microraft.RaftTasks;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Empty;
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.HeartbeatTask;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -91,13 +90,13 @@ final class RaftExecutor implements RaftNodeExecutor {
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         Duration realDelay = RaftTiming.toRealDuration(delay, unit);
-        if (task instanceof LeaderElectionTimeoutTask) {
+        if (RaftTasks.isElectionTimeoutTask(task)) {
             // The timeout depends on the duration of the current task, which synced the new term.
             execute(() -> schedule(listener.onCandidacy(realDelay), task));
             return;
         }
         schedule(realDelay, () -> {
-            if (task instanceof HeartbeatTask && !listener.onHeartbeatDue()) {
+            if (RaftTasks.isHeartbeatTask(task) && !listener.onHeartbeatDue()) {
                 schedule(task, delay, unit);
             } else {
                 task.run();

@@ -6,30 +6,26 @@ import io.cinder.coordinator.consensus.RaftEnvelope.InstallSnapshot;
 import io.cinder.coordinator.consensus.RaftEnvelope.RequestVote;
 import io.cinder.coordinator.consensus.RaftEnvelope.Sequence;
 import io.cinder.coordinator.consensus.RaftEnvelope.Vote;
+import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.protocol.transport.Address;
 import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.RaftState;
 
 /// Passes messages to a MicroRaft node, with the handling that lost disks and checkpoints add. Its methods run as
 /// tasks of the node.
 final class RaftReceiver {
-    private final RaftNodeImpl node;
-    private final RaftState state;
+    private final RaftNodeAdapter node;
     private final RaftExecutor executor;
     private final MemberStorage storage;
     private final CheckpointDownloader downloader;
     private final Runnable onSnapshotReceived;
 
     RaftReceiver(
-            RaftNodeImpl node,
+            RaftNodeAdapter node,
             RaftExecutor executor,
             MemberStorage storage,
             CheckpointDownloader downloader,
             Runnable onSnapshotReceived) {
         this.node = node;
-        this.state = node.state();
         this.executor = executor;
         this.storage = storage;
         this.downloader = downloader;
@@ -48,32 +44,29 @@ final class RaftReceiver {
 
     /// Discards the vote and the acknowledgements of the member at `address`, which may have forgotten them.
     void forgetMember(Address address) {
-        if (state.role() == RaftRole.CANDIDATE) {
-            node.toFollower(state.term());
-        } else if (state.role() == RaftRole.LEADER) {
-            state.leaderState().getFollowerStates().forEach((member, follower) -> {
-                if (((GroupMember) member).address().equals(address)) {
-                    follower.matchIndex(0);
-                    follower.nextIndex(storage.getLastPosition().index() + 1);
-                }
-            });
+        if (node.getRole() == RaftRole.CANDIDATE) {
+            node.becomeFollower(node.getTerm());
+        } else if (node.getRole() == RaftRole.LEADER) {
+            node.getApi().getEffectiveMembers().getMembers().stream()
+                    .filter(member -> ((GroupMember) member).address().equals(address))
+                    .forEach(node::resetProgress);
         }
     }
 
     private void receiveVoteRequest(RaftEnvelope envelope, RequestVote request) {
         // MicroRaft repeats a vote without comparing logs, but the candidate may have lost entries since.
         if (request.preVote()
-                || envelope.term() != state.term()
+                || envelope.term() != node.getTerm()
                 || !request.last().isBefore(storage.getLastPosition())) {
             deliverEnvelope(envelope);
         }
     }
 
     private void receiveVote(RaftEnvelope envelope, Vote vote) {
-        Address localAddress = ((GroupMember) state.localEndpoint()).address();
-        if (vote.preVote() && !vote.granted() && envelope.term() > state.term() + 1) {
+        Address localAddress = ((GroupMember) node.getApi().getLocalEndpoint()).address();
+        if (vote.preVote() && !vote.granted() && envelope.term() > node.getTerm() + 1) {
             // MicroRaft ignores this term, so the only electable member could be refused forever.
-            node.toFollower(envelope.term());
+            node.becomeFollower(envelope.term());
         } else if (envelope.incarnations().getOrDefault(localAddress, 0L) == storage.getIncarnation(localAddress)) {
             // A vote for an earlier incarnation was a vote for another log.
             deliverEnvelope(envelope);
@@ -82,25 +75,24 @@ final class RaftReceiver {
 
     /// Skips to the end of a short log, where MicroRaft would step back by one entry per round trip.
     private void receiveAppendFailure(RaftEnvelope envelope, AppendFailure failure) {
-        FollowerState follower = state.role() == RaftRole.LEADER && envelope.term() == state.term()
-                ? state.leaderState().getFollowerStateOrNull(envelope.sender())
-                : null;
-        if (follower == null || failure.rejectedIndex() != follower.nextIndex()) {
+        RaftNodeAdapter.FollowerProgress follower =
+                node.findProgress(envelope.sender()).orElse(null);
+        if (follower == null || envelope.term() != node.getTerm() || failure.rejectedIndex() != follower.nextIndex()) {
             deliverEnvelope(envelope);
             return;
         }
         long rejectedIndex =
                 Math.min(failure.rejectedIndex(), Math.max(failure.lastIndex(), follower.matchIndex()) + 2);
-        follower.nextIndex(rejectedIndex);
+        node.setNextIndex(envelope.sender(), rejectedIndex);
         var adjusted = new AppendFailure(rejectedIndex, failure.lastIndex(), failure.sequence());
-        node.handle(RaftMessages.toMessage(envelope.sender(), envelope.term(), adjusted));
+        node.getApi().handle(RaftMessages.toMessage(envelope.sender(), envelope.term(), adjusted));
     }
 
     private void receiveSnapshotOffer(RaftEnvelope envelope, InstallSnapshot offer) {
         // MicroRaft adopts the term, and commits up to the snapshot if its log already contains that position.
         deliverEnvelope(envelope);
         executor.execute(() -> {
-            if (envelope.term() == state.term()) {
+            if (envelope.term() == node.getTerm()) {
                 answerSnapshotOffer(envelope.sender(), offer);
             }
         });
@@ -108,8 +100,8 @@ final class RaftReceiver {
 
     private void answerSnapshotOffer(GroupMember leader, InstallSnapshot offer) {
         long snapshotIndex = offer.snapshot().position().index();
-        if (snapshotIndex <= state.commitIndex()) {
-            sendAnswer(leader, new AppendSuccess(state.commitIndex(), offer.sequence()));
+        if (snapshotIndex <= node.getCommitIndex()) {
+            sendAnswer(leader, new AppendSuccess(node.getCommitIndex(), offer.sequence()));
         } else if (downloader.isDownloaded(snapshotIndex)) {
             executor.runGuarded(() -> {
                 downloader.commitDownload();
@@ -127,10 +119,11 @@ final class RaftReceiver {
     }
 
     private void sendAnswer(GroupMember leader, RaftEnvelope.Payload answer) {
-        node.send(leader, RaftMessages.toMessage((GroupMember) state.localEndpoint(), state.term(), answer));
+        node.sendMessage(
+                leader, RaftMessages.toMessage((GroupMember) node.getApi().getLocalEndpoint(), node.getTerm(), answer));
     }
 
     private void deliverEnvelope(RaftEnvelope envelope) {
-        node.handle(RaftMessages.toMessage(envelope.sender(), envelope.term(), envelope.payload()));
+        node.getApi().handle(RaftMessages.toMessage(envelope.sender(), envelope.term(), envelope.payload()));
     }
 }

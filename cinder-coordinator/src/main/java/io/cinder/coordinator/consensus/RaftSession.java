@@ -1,5 +1,6 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
@@ -13,10 +14,6 @@ import io.microraft.RaftNode;
 import io.microraft.RaftRole;
 import io.microraft.exception.CannotReplicateException;
 import io.microraft.exception.NotLeaderException;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.log.RaftLog;
-import io.microraft.impl.state.RaftState;
-import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
@@ -53,7 +50,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final FailureDetector detector;
     private final RaftExecutor executor;
     private final StateMachineAdapter stateMachine;
-    private final RaftNodeImpl node;
+    private final RaftNodeAdapter node;
     private final RaftReceiver receiver;
     private final LogCompactor compactor;
     private final NotificationDelayer notifications;
@@ -83,7 +80,7 @@ final class RaftSession implements RaftExecutor.Listener {
         this.notifications = new NotificationDelayer(context.getScheduler(), context.rpc()::send);
         this.stateMachine = new StateMachineAdapter(
                 context, storage, executor, this::hasEstablishedLeadership, this::onEntryApplied);
-        this.node = (RaftNodeImpl) RaftNode.newBuilder()
+        this.node = RaftNodeAdapter.of(RaftNode.newBuilder()
                 .setGroupId(RaftMessages.GROUP_ID)
                 .setRestoredState(RaftModels.toRestoredState(localMember, admission.initialMembers(), storage))
                 .setConfig(createRaftConfig(context.config()))
@@ -94,17 +91,17 @@ final class RaftSession implements RaftExecutor.Listener {
                 .setStore(new RaftStoreAdapter(storage, executor))
                 .setRandom(RaftTiming.createJitterSource(context.environment().random()))
                 .setClock(timing)
-                .build();
-        this.compactor = new LogCompactor(context, storage, executor, node.state());
+                .build());
+        this.compactor = new LogCompactor(context, storage, executor, node);
         this.receiver = new RaftReceiver(node, executor, storage, downloader, listener::onSnapshotReceived);
         if (storage.findSnapshot().isEmpty()) {
-            node.state().installGroupMembers(RaftModels.toView(admission.initialMembers()));
+            node.installMembers(RaftModels.toView(admission.initialMembers()));
         }
     }
 
     void startNode() {
         executor.execute(() -> storage.restoreState(context.store(), context.stateMachine()));
-        executor.addCallback(node.start(), _ -> runPeriodicTasks(), executor::reportFailure);
+        executor.addCallback(node.getApi().start(), _ -> runPeriodicTasks(), executor::reportFailure);
     }
 
     void stopNode() {
@@ -115,15 +112,16 @@ final class RaftSession implements RaftExecutor.Listener {
     }
 
     CompletableFuture<Object> appendEntry(byte[] entry) {
-        return trackCall(node.replicate(new RaftEntry.Application(entry)), ErrorCode.OUTCOME_UNKNOWN);
+        return trackCall(node.getApi().replicate(new RaftEntry.Application(entry)), ErrorCode.OUTCOME_UNKNOWN);
     }
 
     /// MicroRaft shares one round of heartbeats among all calls that arrive during the previous round.
     CompletableFuture<Object> confirmLeadership() {
         return trackCall(
-                        node.query(Empty.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+                        node.getApi()
+                                .query(Empty.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
                         ErrorCode.NOT_LEADER)
-                .whenComplete((_, _) -> notifications.recordRead(node.state().commitIndex()));
+                .whenComplete((_, _) -> notifications.recordRead(node.getCommitIndex()));
     }
 
     /// Returns the result of `call`, which fails with `interruptionCode` if the leadership or the session ends first.
@@ -160,10 +158,10 @@ final class RaftSession implements RaftExecutor.Listener {
     /// Leaves the group, to verify the checkpoint and rebuild the store. A sole voter could not replace a damaged
     /// checkpoint, so it keeps serving the records that it can read.
     void onStoreFailure(CinderException failure) {
-        if (node.state().remoteVotingMembers().isEmpty()) {
-            LOG.error("No other voter can replace the store: {}", failure.getMessage());
-        } else {
+        if (node.hasVotingPeers()) {
             executor.reportFailure(failure);
+        } else {
+            LOG.error("No other voter can replace the store: {}", failure.getMessage());
         }
     }
 
@@ -179,14 +177,14 @@ final class RaftSession implements RaftExecutor.Listener {
     }
 
     Optional<GroupMember> findLeader() {
-        return Optional.ofNullable((GroupMember) node.getLeaderEndpoint());
+        return node.findLeader().map(GroupMember.class::cast);
     }
 
     GroupMember getLocalMember() {
         return localMember;
     }
 
-    RaftNodeImpl getNode() {
+    RaftNodeAdapter getNode() {
         return node;
     }
 
@@ -205,21 +203,18 @@ final class RaftSession implements RaftExecutor.Listener {
 
     @Override
     public boolean onHeartbeatDue() {
-        RaftState state = node.state();
-        if (state.role() != RaftRole.LEADER) {
+        if (node.getRole() != RaftRole.LEADER) {
             // A node whose outdated log lists it as the only voter would elect itself without any message.
             return isElectionAllowed()
                     && (lastContactMillis == 0
                             || detector.isLeaderOverdue(
                                     timing.getAgeNanos(lastContactMillis),
-                                    storage.getLastPosition().index() - state.lastApplied()));
+                                    storage.getLastPosition().index() - node.getAppliedIndex()));
         }
-        long quorumMillis =
-                state.leaderState().quorumResponseTimestamp(state.logReplicationQuorumSize(), timing.millis());
-        if (FailureDetector.isQuorumOverdue(timing.getAgeNanos(quorumMillis))) {
+        if (FailureDetector.isQuorumOverdue(timing.getAgeNanos(node.getQuorumResponseMillis()))) {
             return true;
         }
-        node.broadcastAppendEntriesRequest();
+        node.sendHeartbeats();
         return false;
     }
 
@@ -233,12 +228,16 @@ final class RaftSession implements RaftExecutor.Listener {
         if (!executor.isStopped()) {
             recordCommitIndex();
         }
-        long appliedIndex = node.state().lastApplied();
-        detector.recordTask(durationNanos, appliedIndex - previousAppliedIndex, node.getLeaderEndpoint() != null);
+        long appliedIndex = node.getAppliedIndex();
+        detector.recordTask(
+                durationNanos,
+                appliedIndex - previousAppliedIndex,
+                node.findLeader().isPresent());
         previousAppliedIndex = appliedIndex;
-        if (node.getLeaderEndpoint() != null && node.state().term() != loggedTerm) {
-            loggedTerm = node.state().term();
-            LOG.info("The leader of term={} is {}", loggedTerm, node.getLeaderEndpoint());
+        if (node.findLeader().isPresent() && node.getTerm() != loggedTerm) {
+            loggedTerm = node.getTerm();
+            LOG.info(
+                    "The leader of term={} is {}", loggedTerm, node.findLeader().orElseThrow());
         }
         stateMachine.updateLeadership();
     }
@@ -253,17 +252,17 @@ final class RaftSession implements RaftExecutor.Listener {
     private void avoidSplitVote(RaftEnvelope envelope) {
         if (envelope.payload() instanceof RaftEnvelope.RequestVote request
                 && request.preVote()
-                && node.state().preCandidateState() != null
+                && node.isRequestingPreVotes()
                 && request.last().equals(storage.getLastPosition())
                 && envelope.sender().name().compareTo(localMember.name()) < 0) {
-            node.toFollower(node.state().term());
+            node.becomeFollower(node.getTerm());
             lastContactMillis = timing.millis();
         }
     }
 
     private void recordCommitIndex() {
         try {
-            storage.advanceCommitIndex(node.state().commitIndex());
+            storage.advanceCommitIndex(node.getCommitIndex());
         } catch (IOException failure) {
             executor.reportFailure(failure);
         }
@@ -275,14 +274,9 @@ final class RaftSession implements RaftExecutor.Listener {
     }
 
     private boolean hasEstablishedLeadership() {
-        RaftState state = node.state();
-        if (executor.isStopped() || state.role() != RaftRole.LEADER) {
-            return false;
-        }
-        RaftLog log = state.log();
-        BaseLogEntry lastApplied =
-                state.lastApplied() == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(state.lastApplied());
-        return lastApplied.getTerm() == state.term();
+        return !executor.isStopped()
+                && node.getRole() == RaftRole.LEADER
+                && node.getEntryTerm(node.getAppliedIndex()) == node.getTerm();
     }
 
     private void runPeriodicTasks() {
@@ -297,7 +291,7 @@ final class RaftSession implements RaftExecutor.Listener {
 
     private ErrorCode classifyFailure(CinderException failure, ErrorCode interruptionCode) {
         if (failure.getCause() instanceof CannotReplicateException) {
-            return node.state().leadershipTransferState() == null ? ErrorCode.OVERLOADED : ErrorCode.NOT_LEADER;
+            return node.isTransferringLeadership() ? ErrorCode.NOT_LEADER : ErrorCode.OVERLOADED;
         }
         return failure.getCause() instanceof NotLeaderException ? ErrorCode.NOT_LEADER : interruptionCode;
     }
@@ -327,11 +321,10 @@ final class RaftSession implements RaftExecutor.Listener {
             }
             // A former leader can acknowledge entries that it appended itself and has not synced yet. A sole voter that
             // restarts takes a learner's longer log as proof of its own lost entries, and would wait forever.
-            if (payload instanceof RaftEnvelope.AppendSuccess
-                    || node.state().remoteVotingMembers().isEmpty()) {
+            if (payload instanceof RaftEnvelope.AppendSuccess || !node.hasVotingPeers()) {
                 executor.runGuarded(storage::syncChanges);
             }
-            if (endpoint.equals(node.state().leader()) || payload.equals(GRANTED_VOTE)) {
+            if (node.findLeader().equals(Optional.of(endpoint)) || payload.equals(GRANTED_VOTE)) {
                 lastContactMillis = timing.millis();
             }
             var target = (GroupMember) endpoint;

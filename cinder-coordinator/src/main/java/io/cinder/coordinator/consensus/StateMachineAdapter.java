@@ -1,7 +1,7 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.coordinator.consensus.microraft.CommitAwareStateMachine;
 import io.cinder.protocol.rpc.Empty;
-import io.microraft.impl.statemachine.InternalCommitAware;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /// Presents the [StateMachine] and its store to MicroRaft, and reports leadership to it. Confined to the event loop.
-final class StateMachineAdapter implements io.microraft.statemachine.StateMachine, InternalCommitAware {
+final class StateMachineAdapter implements CommitAwareStateMachine {
     private final MemberContext context;
     private final MemberStorage storage;
     private final RaftExecutor executor;

@@ -61,6 +61,16 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    @Test
+    void onlyAdapterPackageUsesInternalsOfMicroRaft() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(getPackages("coordinator.consensus.microraft"))
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.microraft.impl.."))
+                .check(CLASSES);
+    }
+
     /// Many processes share one JVM in the simulation.
     @Test
     void staticFieldsAreFinal() {
