@@ -20,6 +20,7 @@ import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.twophase.TransactionStatus;
@@ -60,8 +61,11 @@ class OrphanedTransactionTest {
                         frame -> !frame.source().equals(node.getProcess().getAddress()) || frames.add(frame));
         LoadTransaction original = beginTransaction(factory, "repeated", source);
         simulation.getNetwork().clearFaults();
+        // An abort that overtook the deferred begin would leave the original open, which looks like the copy.
+        simulation.runFor(DeferredBegin.MAX_DELAY.multipliedBy(2));
         original.abort("The client disconnected");
         simulation.runFor(Duration.ofSeconds(1));
+        assertThat(readLabelState(factory, "repeated")).as("before the copy").isEqualTo(LabelState.ABORTED);
 
         frames.forEach(simulation.getNetwork()::deliverFrame);
         simulation.runFor(Duration.ofSeconds(1));
