@@ -137,7 +137,8 @@ final class LeaderTerm {
         isolationMonitor.recordHeartbeat(relay);
         return new Heartbeat.Response(
                 needsAllGaps,
-                Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()));
+                Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()),
+                state.processor().getLeaderHistory().getNewestPosition());
     }
 
     List<GetClusterStatus.NodeStatus> describeNodes() {

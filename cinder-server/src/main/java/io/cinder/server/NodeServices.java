@@ -33,7 +33,9 @@ public record NodeServices(
         var loader = new Loader(context, config.load(), registry);
         var pushes = new PushService(loader, registry);
         var engine = new DistributedQueryEngine(context, storage.getReplicaReader(), config.query(), registry);
-        Futures.addCallback(storage.getTermination(), context.environment().scheduler(), onTermination, onTermination);
+        CompletableFuture<CinderException> termination = storage.getTermination()
+                .applyToEither(context.coordinator().getPositionTracker().getRefusal(), cause -> cause);
+        Futures.addCallback(termination, context.environment().scheduler(), onTermination, onTermination);
         return storage.start().thenApply(_ -> {
             var _ = new FileTaskRunner(context, config.fileTasks(), fileSources, storage.getPieceMerger(), registry);
             new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();

@@ -44,7 +44,8 @@ public final class NodeRegistration {
 
     /// Registers the node called `name`, and retries until a leader answers.
     ///
-    /// The result fails with `IDENTITY_MISMATCH` if the disk belongs to another cluster or node.
+    /// The result fails with `IDENTITY_MISMATCH` if the disk belongs to another cluster or node, or if the leader
+    /// lacks a log entry that the node has seen.
     public static CompletableFuture<NodeContext> registerNode(
             Environment environment,
             Rpc rpc,
@@ -57,6 +58,9 @@ public final class NodeRegistration {
         var startNonce =
                 new UUID(environment.random().nextLong(), environment.random().nextLong());
         return DiskRetries.submitTask(environment, "read the identity file", () -> registration.readKnownCluster(name))
+                .thenCompose(knownCluster -> new LogPositionFile(environment, coordinator.getPositionTracker())
+                        .start()
+                        .thenApply(_ -> knownCluster))
                 .thenCompose(knownCluster -> registration.registerIncarnation(
                         name,
                         knownCluster.orElse(null),
@@ -90,6 +94,7 @@ public final class NodeRegistration {
     private CompletableFuture<RegisterNode.Response> registerIncarnation(
             String name, @Nullable ClusterIdentity knownCluster, LongFunction<RegisterNode> requestFactory) {
         var registered = new CompletableFuture<RegisterNode.Response>();
+        var _ = coordinator.getPositionTracker().getRefusal().thenAccept(registered::completeExceptionally);
         sendUntilAnswered(name, requestFactory, registered);
         return registered.thenCompose(response -> DiskRetries.submitTask(environment, "write the identity file", () -> {
             if (!response.cluster().equals(knownCluster)) {

@@ -220,7 +220,7 @@ final class FakeCoordinator {
                     .removeIf(entry -> entry.getValue().bindings().stream()
                             .allMatch(binding -> isDurableOnMajority(entry.getKey(), binding)));
         }
-        return new Heartbeat.Response(!applicable, incarnationsByNonce.size());
+        return new Heartbeat.Response(!applicable, incarnationsByNonce.size(), null);
     }
 
     private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {

@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
 ///     new cluster its level.
 /// @param proposedClusterId becomes the cluster ID if this is the first entry; null once the leader knows the ID
 /// @param logTimeMillis see [EntryStamp], also for `leaderStartIndex`
+/// @param leaderNonce identifies the leadership for [LeaderHistory]
 record CommandBatch(
         int featureLevel,
         @Nullable UUID proposedClusterId,
         long epochMillis,
         long logTimeMillis,
         List<byte[]> encodedCommands,
-        long leaderStartIndex) {
+        long leaderStartIndex,
+        long leaderNonce) {
+    /// The `leaderNonce` before feature level 2, and of an entry that an offline tool applies.
+    static final long NO_NONCE = 0;
+
     private static final byte FORMAT_VERSION = 1;
     private static final RecordCodec<CommandBatch> CODEC = RecordCodec.of(CommandBatch.class);
 

@@ -7,6 +7,7 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class CommandBatcher {
     private final CommandProcessor processor;
     private final Supplier<RunningTransactions> runningTransactions;
     private final long startIndex;
+    private final long leaderNonce;
     private final long startNanos;
     private final long startLogTimeMillis;
     private final Queue<Submission> queue = new ArrayDeque<>();
@@ -69,6 +71,7 @@ public final class CommandBatcher {
         this.log = log;
         this.processor = processor;
         this.startIndex = processor.getStore().getLogIndex();
+        this.leaderNonce = environment.random().nextLong(1, Long.MAX_VALUE);
         this.startNanos = environment.scheduler().getNanoTime();
         this.lastAppendNanos = startNanos;
         this.runningTransactions = runningTransactions;
@@ -161,7 +164,8 @@ public final class CommandBatcher {
                 environment.wallClock().millis(),
                 getLogTimeMillis(),
                 submissions.stream().map(Submission::encodedCommand).toList(),
-                startIndex);
+                startIndex,
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? leaderNonce : CommandBatch.NO_NONCE);
         inFlightEntryCount++;
         Futures.addCallback(
                 log.appendEntry(batch.encodeEntry()),

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.coordinator.ProbeLeader;
+import io.cinder.protocol.coordinator.VerifyLogPosition;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class CommandProcessor {
     private final StateStore store;
     private final HandlerRegistry handlers = new HandlerRegistry();
     private final DdlOutcomes ddlOutcomes;
+    private final LeaderHistory leaderHistory;
 
     /// Derived at first use, when all components have registered their commands.
     private final Supplier<RecordCodec<Envelope>> commandCodec =
@@ -34,12 +36,18 @@ public final class CommandProcessor {
     public CommandProcessor(KeyValueStore keyValueStore) {
         store = new StateStore(keyValueStore);
         ddlOutcomes = new DdlOutcomes(store);
+        leaderHistory = new LeaderHistory(store);
+        handlers.addRead(VerifyLogPosition.class, leaderHistory::verifyPosition);
         handlers.addRead(ProbeLeader.class, _ -> Empty.INSTANCE);
         handlers.addInternalCommand(LogTimeRecorder.RecordLogTime.class, _ -> {});
     }
 
     public StateStore getStore() {
         return store;
+    }
+
+    public LeaderHistory getLeaderHistory() {
+        return leaderHistory;
     }
 
     public HandlerRegistry getHandlers() {
@@ -50,6 +58,7 @@ public final class CommandProcessor {
     public Object applyEntry(long logIndex, byte[] entry) {
         CommandBatch batch = CommandBatch.decodeEntry(entry);
         store.beginEntry(logIndex, batch);
+        leaderHistory.recordEntry(batch);
         var outcomes = new ArrayList<CommandOutcome>(batch.encodedCommands().size());
         for (byte[] encodedCommand : batch.encodedCommands()) {
             Command<?> command = commandCodec.get().decode(encodedCommand).command();
@@ -72,7 +81,8 @@ public final class CommandProcessor {
                 stamp.epochMillis(),
                 stamp.logTimeMillis(),
                 commands.stream().map(this::encodeCommand).toList(),
-                store.getLogIndex());
+                store.getLogIndex(),
+                CommandBatch.NO_NONCE);
         var result = (EntryResult) applyEntry(logIndex, batch.encodeEntry());
         return result.outcomes().stream()
                 .map(outcome -> switch (outcome) {

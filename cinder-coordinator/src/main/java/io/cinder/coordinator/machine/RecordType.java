@@ -20,6 +20,7 @@ public enum RecordType {
     BINDING(14, KeyValueStore.Keyspace.HISTORY),
     EPOCH_VERSIONS(15, KeyValueStore.Keyspace.STATE),
     ID_RESERVATION(19, KeyValueStore.Keyspace.STATE),
+    LEADERSHIP(20, KeyValueStore.Keyspace.STATE),
     TWO_PHASE_EXPIRY(23, KeyValueStore.Keyspace.HISTORY),
     FILE_LOAD(50, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_SPLIT(51, KeyValueStore.Keyspace.STATE),

@@ -14,4 +14,6 @@ public interface CoordinatorClient {
 
     /// Returns every known member, for requests that any coordinator answers.
     List<Address> getCoordinatorAddresses();
+
+    LogPositionTracker getPositionTracker();
 }

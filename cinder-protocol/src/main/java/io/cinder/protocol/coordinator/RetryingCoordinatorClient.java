@@ -8,6 +8,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
 import java.time.Duration;
@@ -62,6 +63,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     private final Scheduler scheduler;
     private final Rpc rpc;
     private final CoordinatorDirectory directory;
+    private final LogPositionTracker positionTracker;
     private final Set<PendingCall<?>> pendingCalls = new LinkedHashSet<>();
     private @Nullable LeaderRoute leaderRoute;
     private boolean checkScheduled;
@@ -77,6 +79,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.scheduler = environment.scheduler();
         this.rpc = rpc;
         this.directory = new CoordinatorDirectory(scheduler, rpc, coordinatorAddresses);
+        this.positionTracker = new LogPositionTracker(scheduler);
         this.nextProbeNanos = scheduler.getNanoTime();
         this.nextLeaderProbeNanos = nextProbeNanos;
         this.nextAlternativeProbeNanos = nextProbeNanos;
@@ -104,6 +107,11 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     @Override
     public List<Address> getCoordinatorAddresses() {
         return directory.getAddresses();
+    }
+
+    @Override
+    public LogPositionTracker getPositionTracker() {
+        return positionTracker;
     }
 
     private void scheduleCheck() {
@@ -171,8 +179,21 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         Futures.addCallback(
                 sendRequest(route, new ProbeLeader(), PROBE_TIMEOUT),
                 scheduler,
-                _ -> onLeaderConfirmed(route, sendNanos),
+                _ -> onProbeAnswered(route, sendNanos),
                 _ -> {});
+    }
+
+    /// Verifies the leader's log, unless this route has been answering without the pause that a restart would cause.
+    private void onProbeAnswered(LeaderRoute route, long probeNanos) {
+        if (route.equals(leaderRoute) && !isLeaderSilent()) {
+            onLeaderConfirmed(route, probeNanos);
+        } else {
+            positionTracker.verifyLeader(openChannel(route), () -> onLeaderConfirmed(route, probeNanos));
+        }
+    }
+
+    private LogPositionTracker.LeaderChannel openChannel(LeaderRoute route) {
+        return request -> sendRequest(route, request, PROBE_TIMEOUT);
     }
 
     private <R> CompletableFuture<R> sendRequest(LeaderRoute route, LeaderRequest<R> request, Duration timeout) {
@@ -257,6 +278,9 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                     scheduler,
                     response -> {
                         recordAnswer(route, this, sendNanos);
+                        if (response instanceof Heartbeat.Response heartbeat && heartbeat.position() != null) {
+                            positionTracker.recordPosition(heartbeat.position(), openChannel(route));
+                        }
                         pendingCalls.remove(this);
                         result.complete(response);
                     },

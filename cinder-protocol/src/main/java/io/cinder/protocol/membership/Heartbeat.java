@@ -2,8 +2,10 @@ package io.cinder.protocol.membership;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A node's liveness and storage state, sent every 500 ms. It is not logged.
 ///
@@ -33,5 +35,9 @@ public record Heartbeat(
 
     /// @param needsAllGaps the leader could not apply the changes, as after an election
     /// @param metadataVersion the log index of the last change to the catalog or the nodes
-    public record Response(boolean needsAllGaps, long metadataVersion) {}
+    /// @param position the last entry that the leader has applied; null before feature level 2
+    public record Response(
+            boolean needsAllGaps,
+            long metadataVersion,
+            @Nullable CommittedPosition position) {}
 }

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.coordinator.LogPositionTracker;
 import io.cinder.protocol.transport.Address;
 import io.cinder.protocol.user.ReadUsers;
 import io.cinder.protocol.user.UserAccount;
@@ -36,6 +37,11 @@ class CachingAccountDirectoryTest {
         public <R> CompletableFuture<R> call(LeaderRequest<R> request, Duration timeout) {
             reads.add(new CompletableFuture<>());
             return (CompletableFuture<R>) reads.getLast();
+        }
+
+        @Override
+        public LogPositionTracker getPositionTracker() {
+            throw new UnsupportedOperationException("Accounts need no log position");
         }
 
         @Override

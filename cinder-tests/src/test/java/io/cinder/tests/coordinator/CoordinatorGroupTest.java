@@ -11,6 +11,7 @@ import io.cinder.tests.harness.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,23 @@ class CoordinatorGroupTest {
         pushValue(1);
         pushValue(2);
         assertThat(queryValues()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void nodeExitsWhenCoordinatorRestartsOnOldDisk() throws InterruptedException {
+        startCluster(1);
+        LocalProcess coordinator = coordinators.getFirst();
+        coordinator.backUpDisk();
+        coordinator.launch();
+        pushValue(1);
+        // Four heartbeats, any of which tells the node the position.
+        Thread.sleep(Duration.ofSeconds(2));
+
+        coordinator.killWithDisk(DiskState.OLD);
+        coordinator.launch();
+        LocalProcess node = cluster.getNodes().getFirst();
+        waitForLogText(node, "they run on old data directories");
+        Waits.waitUntil("the node exits", TestCluster.TIMEOUT, () -> !node.isRunning());
     }
 
     private void startCluster(int coordinatorCount) {
