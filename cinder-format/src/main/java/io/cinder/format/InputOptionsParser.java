@@ -183,7 +183,6 @@ final class InputOptionsParser {
 
     private GroupingCheck chooseGroupingCheck(InputFormat format, CsvSyntax csvSyntax) {
         if (format == InputFormat.BATCHES
-                || format == InputFormat.JSON
                 || reader.findCharacter("decimal_separator").isPresent()
                 || reader.findCharacter("thousands_separator").isPresent()) {
             return GroupingCheck.NONE;

@@ -57,6 +57,14 @@ class AmbiguousInputTest {
                 .isEqualTo(100);
     }
 
+    @Test
+    void takesOnlyJsonStringsForAmbiguous() {
+        ParsedInput input = parse(createPlan(COLUMNS, "format=json"), "{\"id\":1.000}\n{\"id\":\"1.000\"}");
+
+        assertThat(input.rows()).containsExactly(Arrays.asList(1L, null));
+        assertThat(input.formatOnlyRejection()).contains("line 2", "ambiguous");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"csv", "csv_with_names", "json", "parquet"})
     void refusesUnknownNameInColumnsWhileAColumnHasNoField(String format) {

@@ -42,7 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Runs `INSERT` as a push, so it has a push's conversions, label rules and memory budget.
 public final class InsertExecutor implements StatementExecutor<InsertStatement> {
-    private static final InputOptions JSON_OPTIONS = InputOptions.parse(Map.of("format", "json"), InputDialect.NATIVE);
+    /// In SQL, the point in `1.000` never groups digits.
+    private static final InputOptions JSON_OPTIONS =
+            InputOptions.parse(Map.of("format", "json", "decimal_separator", "."), InputDialect.NATIVE);
 
     private record Body(InputOptions options, Iterator<ByteBuffer> fragments) {}
 
