@@ -14,6 +14,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetIncarnationNumber;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeDescriptor;
@@ -21,6 +22,7 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.membership.RegisterNode;
+import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
@@ -75,6 +77,7 @@ final class FakeCoordinator {
     private Map<TabletId, Long> sharedVersions = Map.of();
     private long transactionCount;
     private int truncatedIndex;
+    private int featureLevel = FeatureLevel.SUPPORTED;
 
     FakeCoordinator(SimulatedProcess process, List<NodeId> nodeIds) {
         this.scheduler = process.getEnvironment().scheduler();
@@ -93,7 +96,7 @@ final class FakeCoordinator {
                 ReadSnapshot.class,
                 _ -> new ReadSnapshot.Response(
                         events.size(),
-                        null,
+                        new Catalog(1, List.of(), List.of(), featureLevel),
                         incarnationsByNonce.size(),
                         List.copyOf(nodes.values()),
                         List.of(),
@@ -139,6 +142,10 @@ final class FakeCoordinator {
 
     boolean isCurrent(NodeIncarnation incarnation) {
         return nodes.get(incarnation.nodeId()).incarnation().equals(incarnation);
+    }
+
+    void setFeatureLevel(int featureLevel) {
+        this.featureLevel = featureLevel;
     }
 
     void truncateEvents() {

@@ -13,6 +13,7 @@ import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +42,20 @@ class RandomFaultTest {
     @MethodSource("listSeeds")
     void readsAreExactAndReplicasConverge(long seed) {
         cluster = new StorageCluster(seed, StorageCluster.SMALL_CONFIG, 3);
+        runLoadsUnderFaults(this::injectFault);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void readsAreExactAndReplicasConvergeOnSeveralDisks(long seed) {
+        cluster = new StorageCluster(seed, StorageCluster.SMALL_CONFIG, 3, 3);
+        runLoadsUnderFaults(node -> {
+            injectFault(node);
+            injectDiskFault(node);
+        });
+    }
+
+    private void runLoadsUnderFaults(Consumer<SimulatedProcess> faultInjector) {
         simulation = cluster.simulation;
         random = simulation.getRandom();
         oldDisk = cluster.getNode(UNRELIABLE_NODE).getDisk().takeSnapshot();
@@ -48,7 +63,7 @@ class RandomFaultTest {
         simulation.getNetwork().setDuplicationProbability(0.05);
         for (int step = 0; step < STEP_COUNT; step++) {
             if (random.nextInt(5) == 0) {
-                injectFault(cluster.getNode(random.nextInt(ALL_NODES.length)));
+                faultInjector.accept(cluster.getNode(random.nextInt(ALL_NODES.length)));
             }
             List<TabletId> tabletIds = cluster.getTabletIds().subList(0, random.nextInt(1, 4));
             var _ = cluster.submitLoad(cluster.beginLoad(tabletIds, random.nextInt(1, 4), random.nextInt(1, 80)));
@@ -59,6 +74,7 @@ class RandomFaultTest {
         simulation.getNetwork().clearFaults();
         for (int nodeIndex : ALL_NODES) {
             cluster.getNode(nodeIndex).failPower();
+            clearDiskFaults(cluster.getNode(nodeIndex));
         }
         restartStoppedNodes();
         simulation.runFor(StorageCluster.SMALL_CONFIG.scrubInterval().multipliedBy(2));
@@ -84,6 +100,35 @@ class RandomFaultTest {
                 unreliableNode.getDisk().restoreSnapshot(oldDisk);
             }
             default -> cluster.coordinator.truncateEvents();
+        }
+    }
+
+    /// A node has one faulty disk at a time. The fault often lasts until the node has failed the disk, or taken
+    /// it back.
+    private void injectDiskFault(SimulatedProcess node) {
+        clearDiskFaults(node);
+        SimulatedDisk disk =
+                node.getExtraDisks().get(random.nextInt(node.getExtraDisks().size()));
+        switch (random.nextInt(5)) {
+            case 0 -> disk.setErrorProbability(1);
+            case 1 -> disk.setErrorProbability(0.03);
+            case 2 -> node.setDiskStalled(disk, true);
+            case 3 -> disk.setCapacityBytes(disk.getUsedBytes());
+            default -> {
+                if (node.equals(cluster.getNode(UNRELIABLE_NODE))) {
+                    node.kill();
+                    disk.wipe();
+                }
+            }
+        }
+        simulation.runFor(Duration.ofSeconds(random.nextBoolean() ? random.nextInt(10, 16) : 0));
+    }
+
+    private static void clearDiskFaults(SimulatedProcess node) {
+        for (SimulatedDisk disk : node.getExtraDisks()) {
+            disk.setErrorProbability(0);
+            disk.setCapacityBytes(node.getDisk().getCapacityBytes());
+            node.setDiskStalled(disk, false);
         }
     }
 

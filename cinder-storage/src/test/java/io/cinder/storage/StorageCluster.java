@@ -22,6 +22,8 @@ import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.store.StorageDevice;
+import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -89,6 +91,11 @@ final class StorageCluster {
     }
 
     StorageCluster(long seed, StorageConfig config, int tabletCount) {
+        this(seed, config, tabletCount, 0);
+    }
+
+    /// @param extraDiskCount if positive, each node stores its replicas on this many disks beside its data directory
+    StorageCluster(long seed, StorageConfig config, int tabletCount, int extraDiskCount) {
         this.config = config;
         simulation = new Simulation(seed);
         coordinatorProcess = simulation.addProcess("coordinator");
@@ -100,6 +107,9 @@ final class StorageCluster {
         coordinator.createTablets(getTabletIds());
         for (int nodeIndex : ALL_NODES) {
             nodes.add(simulation.addProcess("node-" + nodeIndex));
+            for (int diskIndex = 0; diskIndex < extraDiskCount; diskIndex++) {
+                nodes.getLast().addDisk();
+            }
             restartNode(nodeIndex);
         }
         simulation.runFor(Duration.ofSeconds(1));
@@ -133,7 +143,7 @@ final class StorageCluster {
         var metadata = new CachingMetadataClient(environment.scheduler(), client);
         return NodeRegistration.registerNode(environment, process.getRpc(), client, metadata, name, 0, "")
                 .thenCompose(context -> {
-                    var service = new StorageService(context, config, new PrometheusRegistry());
+                    var service = new StorageService(context, mountDevices(process), config, new PrometheusRegistry());
                     return service.start().thenApply(_ -> service);
                 });
     }
@@ -170,7 +180,8 @@ final class StorageCluster {
                 totals = totals.add(
                         new RowTotals(rowsPerSegment, LongStream.of(values).sum()));
                 load.segments()
-                        .add(new Prepare.PendingSegment(tabletId, segmentIndex, rowsPerSegment, encodeSegment(values)));
+                        .add(new Prepare.PendingSegment(
+                                tabletId, segmentIndex, rowsPerSegment, encodeSegment(encoder, values)));
             }
             load.parts().put(new TabletManifest(tabletId, segmentCount, totals.rowCount()), totals);
         }
@@ -272,7 +283,16 @@ final class StorageCluster {
                 Duration.ofSeconds(60));
     }
 
-    private ByteBuffer encodeSegment(long[] values) {
+    private static List<StorageDevice> mountDevices(SimulatedProcess process) {
+        List<StorageDevice> devices = new ArrayList<>();
+        for (SimulatedDisk disk : process.getExtraDisks()) {
+            Environment mounted = process.mountDisk(disk);
+            devices.add(new StorageDevice("disk-" + devices.size(), mounted.disk(), mounted.workers()));
+        }
+        return devices.isEmpty() ? List.of(StorageDevice.of(process.getEnvironment())) : devices;
+    }
+
+    static ByteBuffer encodeSegment(BatchEncoder encoder, long[] values) {
         ColumnBatch batch = ColumnBatch.create(FakeCoordinator.SCHEMA.getColumnTypes(), values.length);
         LongStream.of(values).forEach(value -> batch.addRow(List.of(value)));
         return encoder.encodeBatch(FakeCoordinator.SCHEMA, batch).getFirst().bytes();

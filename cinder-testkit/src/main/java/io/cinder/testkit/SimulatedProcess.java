@@ -10,6 +10,11 @@ import io.cinder.protocol.transport.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +28,8 @@ public final class SimulatedProcess {
     private final Address address;
     private final SplittableRandom random;
     private final SimulatedDisk disk;
+    private final List<SimulatedDisk> extraDisks = new ArrayList<>();
+    private final Map<SimulatedDisk, SimulatedWorkers> extraDiskWorkers = new HashMap<>();
     private long wallClockOffsetNanos;
     private long maxWorkerDelayNanos = Duration.ofMillis(2).toNanos();
     private MemoryPolicy memoryPolicy = new MemoryPolicy(2L << 30);
@@ -47,6 +54,30 @@ public final class SimulatedProcess {
 
     public SimulatedDisk getDisk() {
         return disk;
+    }
+
+    /// Adds a disk to the machine. It loses power together with the first.
+    public SimulatedDisk addDisk() {
+        extraDisks.add(new SimulatedDisk(random.split()));
+        return extraDisks.getLast();
+    }
+
+    public List<SimulatedDisk> getExtraDisks() {
+        return List.copyOf(extraDisks);
+    }
+
+    /// Returns this run's environment with a disk from [#addDisk], and workers for that disk alone.
+    public Environment mountDisk(SimulatedDisk extraDisk) {
+        return run.environment().withDisk(extraDisk.mount(), getDiskWorkers(extraDisk));
+    }
+
+    /// Makes new tasks on a disk from [#addDisk] wait, until this is called with false or the process restarts.
+    public void setDiskStalled(SimulatedDisk extraDisk, boolean stalled) {
+        if (stalled) {
+            getDiskWorkers(extraDisk).stallTasks(EnumSet.allOf(WorkClass.class));
+        } else {
+            getDiskWorkers(extraDisk).resumeTasks();
+        }
     }
 
     public Environment getEnvironment() {
@@ -112,16 +143,17 @@ public final class SimulatedProcess {
     public void failPower() {
         stopRun();
         disk.failPower();
+        extraDisks.forEach(SimulatedDisk::failPower);
     }
 
     /// Fails the power in the middle of a task, once `operationCount` more disk changes or syncs have succeeded.
     public void failPowerAfterDiskOperations(int operationCount) {
-        disk.setCrashPoint(operationCount, this::failPower);
+        setCrashPoint(operationCount, this::failPower);
     }
 
     /// Kills the process in the middle of a task, once `operationCount` more disk changes or syncs have succeeded.
     public void killAfterDiskOperations(int operationCount) {
-        disk.setCrashPoint(operationCount, this::kill);
+        setCrashPoint(operationCount, this::kill);
     }
 
     /// Kills the process if it runs, and starts a new run. The caller then builds its services again.
@@ -129,6 +161,7 @@ public final class SimulatedProcess {
         kill();
         run = createRun();
         rpc = null;
+        extraDiskWorkers.clear();
     }
 
     /// Sets the heap size from which the next runs derive their memory budget.
@@ -154,11 +187,25 @@ public final class SimulatedProcess {
     private void stopRun() {
         run.scheduler().stop();
         disk.unmount();
+        extraDisks.forEach(SimulatedDisk::unmount);
+    }
+
+    private void setCrashPoint(int operationCount, Runnable crash) {
+        disk.setCrashPoint(operationCount, crash);
+        extraDisks.forEach(extraDisk -> extraDisk.setCrashPoint(operationCount, crash));
+    }
+
+    private SimulatedWorkers getDiskWorkers(SimulatedDisk extraDisk) {
+        return extraDiskWorkers.computeIfAbsent(extraDisk, _ -> createWorkers(run.scheduler()));
+    }
+
+    private SimulatedWorkers createWorkers(SimulatedScheduler scheduler) {
+        return new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1));
     }
 
     private Run createRun() {
         var scheduler = new SimulatedScheduler(simulation, address.host(), random.nextLong(1L << 50));
-        var workers = new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1));
+        SimulatedWorkers workers = createWorkers(scheduler);
         InstantSource wallClock = () -> WALL_CLOCK_ORIGIN.plusNanos(simulation.getNanoTime() + wallClockOffsetNanos);
         var environment = new Environment(
                 scheduler, workers, disk.mount(), wallClock, random.split(), new MemoryBudget(memoryPolicy));

@@ -7,6 +7,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.file.MirroredFile;
+import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/// Verifies the checksums of all rowsets of one disk, so that corruption is repaired while other copies are intact.
+/// Verifies the checksums of all segments of one disk, so that corruption is repaired while other copies are intact.
 /// It belongs to the event loop.
 ///
 /// A pass goes from the newest file to the oldest, so one file number is its whole progress, and new files cannot
@@ -34,8 +35,8 @@ public final class Scrubber {
     /// About 1% of a disk's bandwidth.
     private static final long MIN_BYTES_PER_SECOND = 12 << 20;
 
-    /// A small rowset costs about as much as reading this many bytes.
-    private static final long MIN_ROWSET_COST_BYTES = 64 << 10;
+    /// A small segment costs about as much as reading this many bytes.
+    private static final long MIN_SEGMENT_COST_BYTES = 64 << 10;
 
     /// The progress is stored this often per interval between passes: by default, once a minute.
     private static final int SAVES_PER_PASS_INTERVAL = 60;
@@ -45,7 +46,7 @@ public final class Scrubber {
     /// @param fileNumber the files below this number remain; 0 between passes
     record Progress(long fileNumber) {}
 
-    private record QueuedRowset(Replica replica, Rowset rowset) {}
+    private record QueuedSegment(Replica replica, Rowset rowset, StoredSegment segment) {}
 
     private final StorageDisk disk;
     private final ReplicaStore replicas;
@@ -53,7 +54,7 @@ public final class Scrubber {
     private final Duration passInterval;
     private final Scheduler scheduler;
     private final MirroredFile<Progress> progressFile;
-    private final Deque<QueuedRowset> queue = new ArrayDeque<>();
+    private final Deque<QueuedSegment> queue = new ArrayDeque<>();
     private long fileNumber;
     private long lastSaveNanos;
     private Cancellable timer = () -> {};
@@ -90,10 +91,10 @@ public final class Scrubber {
         timer.cancel();
     }
 
-    /// Returns the share of a pass that a rowset of `sizeBytes` takes on a disk with `liveBytes`.
+    /// Returns the share of a pass that a segment of `sizeBytes` takes on a disk with `liveBytes`.
     static Duration computeStepDuration(long sizeBytes, long liveBytes) {
         long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, liveBytes / MAX_PASS_DURATION.toSeconds());
-        return Duration.ofSeconds(Math.max(MIN_ROWSET_COST_BYTES, sizeBytes)).dividedBy(bytesPerSecond);
+        return Duration.ofSeconds(Math.max(MIN_SEGMENT_COST_BYTES, sizeBytes)).dividedBy(bytesPerSecond);
     }
 
     /// Without its stored progress, a pass only repeats work, so it continues after a failure.
@@ -112,22 +113,24 @@ public final class Scrubber {
         }
         Optional<DataFile> file = disk.getFileTable().findPreviousFile(fileNumber);
         fileNumber = file.map(DataFile::getNumber).orElse(0L);
-        file.ifPresent(this::queueRowsets);
-        scheduleStep(Duration.ZERO, this::verifyNextRowset);
+        file.ifPresent(this::queueSegments);
+        scheduleStep(Duration.ZERO, this::verifyNextSegment);
     }
 
-    private void queueRowsets(DataFile file) {
+    private void queueSegments(DataFile file) {
         for (Replica replica : replicas.listReplicasIn(List.of(file))) {
             for (Rowset rowset : replica.getRowsets()) {
-                if (rowset.getSegments().getFirst().getFile().equals(file)) {
-                    queue.add(new QueuedRowset(replica, rowset));
+                for (StoredSegment segment : rowset.getSegments()) {
+                    if (segment.getFile().equals(file)) {
+                        queue.add(new QueuedSegment(replica, rowset, segment));
+                    }
                 }
             }
         }
     }
 
-    private void verifyNextRowset() {
-        QueuedRowset next = queue.poll();
+    private void verifyNextSegment() {
+        QueuedSegment next = queue.poll();
         while (next != null && !next.replica().containsRowset(next.rowset())) {
             next = queue.poll();
         }
@@ -137,14 +140,15 @@ public final class Scrubber {
         }
         long endNanos = scheduler.getNanoTime()
                 + computeStepDuration(
-                                next.rowset().getSizeBytes(),
+                                next.segment().getSizeBytes(),
                                 disk.getFileTable().getLiveBytes())
                         .toNanos();
-        verifier.verifyRowset(
+        verifier.verifySegments(
                 next.replica(),
                 next.rowset(),
+                List.of(next.segment()),
                 () -> scheduleStep(
-                        Duration.ofNanos(Math.max(0, endNanos - scheduler.getNanoTime())), this::verifyNextRowset));
+                        Duration.ofNanos(Math.max(0, endNanos - scheduler.getNanoTime())), this::verifyNextSegment));
     }
 
     private void finishFile() {

@@ -182,6 +182,7 @@ public final class ReplicaStore {
                     replica,
                     () -> replica.discardVersionsAfter(
                             lastVersion, rowset -> segments.getDisk(rowset).getRecoveredEpoch() != epoch));
+            maskUnavailableRowsets(List.of(replica));
         }
     }
 

@@ -6,6 +6,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.store.SegmentStore;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +32,11 @@ public final class RowsetVerifier {
         this.replicas = replicas;
     }
 
-    /// Verifies the checksums of an installed rowset in a worker, and masks it if it is corrupt or unreadable.
+    /// Verifies segments of an installed rowset in a worker, and masks the rowset if one is corrupt or unreadable.
     ///
     /// @param onFinished runs afterwards, whatever the outcome
-    public void verifyRowset(Replica replica, Rowset rowset, Runnable onFinished) {
-        Futures.addCallback(verifyChecksums(rowset), scheduler, _ -> onFinished.run(), failure -> {
+    public void verifySegments(Replica replica, Rowset rowset, List<StoredSegment> selected, Runnable onFinished) {
+        Futures.addCallback(verifyChecksums(selected), scheduler, _ -> onFinished.run(), failure -> {
             reportFailure("verify", replica, rowset, failure);
             if (TabletSnapshot.isDamage(failure) && replica.containsRowset(rowset)) {
                 replicas.maskCorruptRowset(replica, rowset);
@@ -63,7 +65,7 @@ public final class RowsetVerifier {
     void reportSuspectRowset(Replica replica, Rowset rowset) {
         scheduler.execute(() -> {
             if (replica.containsRowset(rowset)) {
-                verifyRowset(replica, rowset, () -> {});
+                verifySegments(replica, rowset, rowset.getSegments(), () -> {});
             }
         });
     }
@@ -81,7 +83,7 @@ public final class RowsetVerifier {
         scheduler.schedule(delay, () -> {
             if (replica.isMasked(rowset)) {
                 Futures.addCallback(
-                        verifyChecksums(rowset),
+                        verifyChecksums(rowset.getSegments()),
                         scheduler,
                         _ -> {
                             if (replica.isMasked(rowset)) {
@@ -93,10 +95,10 @@ public final class RowsetVerifier {
         });
     }
 
-    private CompletableFuture<Rowset> verifyChecksums(Rowset rowset) {
-        return segments.readSegments(WorkClass.BACKGROUND, rowset.getSegments(), () -> {
-            rowset.verifyChecksums();
-            return rowset;
+    private CompletableFuture<?> verifyChecksums(List<StoredSegment> selected) {
+        return segments.readSegments(WorkClass.BACKGROUND, selected, () -> {
+            selected.forEach(segment -> Segment.open(segment).verifyChecksums());
+            return selected;
         });
     }
 }

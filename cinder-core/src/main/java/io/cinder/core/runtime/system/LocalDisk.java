@@ -18,33 +18,33 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// A directory of the local file system, locked against other processes while it is open. Thread-safe.
 public final class LocalDisk implements Disk, Closeable {
     private static final String LOCK_FILE_NAME = "lock";
 
     private final Path root;
-    private final FileChannel lockFile;
+    private @Nullable FileChannel lockFile;
 
     /// Finding it reads the mount table.
-    private final FileStore fileStore;
+    private volatile @Nullable FileStore fileStore;
 
-    private LocalDisk(Path root, FileChannel lockFile) throws IOException {
-        this.fileStore = Files.getFileStore(root);
+    private LocalDisk(Path root) {
         this.root = root;
-        this.lockFile = lockFile;
     }
 
     /// Creates `directory` if it is missing, denies other users access to it, and locks it.
     public static LocalDisk open(Path directory) throws IOException {
-        Path root = directory.toAbsolutePath().normalize();
-        DurableFiles.createPrivateDirectory(root);
-        FileChannel lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
-        if (lockFile.tryLock() == null) {
-            lockFile.close();
-            throw new IOException("Data directory %s is in use by another process".formatted(root));
-        }
-        return new LocalDisk(root, lockFile);
+        LocalDisk disk = openLazily(directory);
+        disk.createDirectories("");
+        return disk;
+    }
+
+    /// Like [#open], but leaves those steps to the first successful [#createDirectories], for a disk that may be
+    /// broken.
+    public static LocalDisk openLazily(Path directory) {
+        return new LocalDisk(directory.toAbsolutePath().normalize());
     }
 
     @Override
@@ -65,7 +65,10 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public synchronized void createDirectories(String path) throws IOException {
-        // Without the lock, a second caller could find the directory and return before it is durable.
+        if (lockFile == null || !exists(LOCK_FILE_NAME)) {
+            lockRoot();
+        }
+        // Without the monitor, a second caller could find the directory and return before it is durable.
         DurableFiles.createDirectories(resolvePath(path));
     }
 
@@ -102,17 +105,38 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public long getUsableBytes() throws IOException {
-        return fileStore.getUsableSpace();
+        return getFileStore().getUsableSpace();
     }
 
     @Override
     public long getCapacityBytes() throws IOException {
-        return fileStore.getTotalSpace();
+        return getFileStore().getTotalSpace();
     }
 
     @Override
-    public void close() throws IOException {
-        lockFile.close();
+    public synchronized void close() throws IOException {
+        if (lockFile != null) {
+            lockFile.close();
+            lockFile = null;
+        }
+    }
+
+    /// It runs again after the directory has been emptied or replaced.
+    private void lockRoot() throws IOException {
+        close();
+        DurableFiles.createPrivateDirectory(root);
+        fileStore = Files.getFileStore(root);
+        FileChannel opened = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+        if (opened.tryLock() == null) {
+            opened.close();
+            throw new IOException("Data directory %s is in use by another process".formatted(root));
+        }
+        lockFile = opened;
+    }
+
+    private FileStore getFileStore() throws IOException {
+        FileStore known = fileStore;
+        return known != null ? known : Files.getFileStore(root);
     }
 
     private Path resolvePath(String path) {

@@ -1,0 +1,40 @@
+package io.cinder.storage;
+
+import static io.cinder.storage.StorageCluster.ALL_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeletedFilesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"data/.*segments", "data/.*", ".*"})
+    void reportsAndRepairsFilesThatAreDeletedUnderRunningNode(String deletedPaths) throws IOException {
+        // The default scrub starts only after an hour, and nothing reads the files.
+        var cluster = new StorageCluster(22, StorageConfig.DEFAULT, 1);
+        cluster.runLoads(10, 100, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        for (String path : disk.listFiles()) {
+            if (path.matches(deletedPaths)) {
+                disk.mount().delete(path);
+            }
+        }
+
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+
+        StorageStatistics statistics = cluster.getStatistics(0);
+        assertThat(statistics.totals().missingFileCount()).isPositive();
+        assertThat(statistics.totals().repairedBytes()).isPositive().isEqualTo(statistics.storedBytes());
+        assertThat(cluster.getStatistics(1).totals().missingFileCount()).isZero();
+        cluster.getNode(1).kill();
+        cluster.getNode(2).kill();
+        cluster.runLoads(1, 100, 0);
+        cluster.getNode(0).failPower();
+        cluster.restartNode(0);
+        cluster.assertReadsAreExact(0);
+    }
+}
