@@ -120,6 +120,12 @@ final class BenchOptions {
     DiskState diskState = DiskState.OWN;
 
     @Option(
+            names = "--gateways",
+            paramLabel = "COUNT",
+            description = "Batches of the backlog in reconnect-burst. Default: ${DEFAULT-VALUE}.")
+    int gatewayCount = 480;
+
+    @Option(
             names = "--days",
             paramLabel = "COUNT",
             description = "Day partitions of each batch in reconnect-burst. Default: ${DEFAULT-VALUE}.")
@@ -143,12 +149,14 @@ final class BenchOptions {
 
     void checkValues() {
         long size = requireNonNullElse(batchBytes, scenario.batchBytes);
-        checkArgument(
-                size > 0 && size <= MAX_BATCH_BYTES, "--batch-size=%s is outside 1..%s bytes", size, MAX_BATCH_BYTES);
+        long maxSize =
+                MAX_BATCH_BYTES / (scenario == Scenario.RECONNECT_BURST ? ReconnectBurstScenario.SIZE_SPREAD : 1);
+        checkArgument(size > 0 && size <= maxSize, "--batch-size=%s is outside 1..%s bytes", size, maxSize);
         checkArgument(
                 sizeSpread == 1 || (sizeSpread > 1 && totalBytes == null),
                 "--size-spread=%s must be at least 1, and excludes --total-size",
                 sizeSpread);
+        checkArgument(gatewayCount > 0, "--gateways=%s is not positive", gatewayCount);
         checkArgument(dayCount > 0, "--days=%s is not positive", dayCount);
         checkArgument(slowRatio >= 0 && slowRatio < 1, "--slow-ratio=%s must be at least 0 and below 1", slowRatio);
         checkArgument(coldReplicaCount > 0, "--replicas=%s is not positive", coldReplicaCount);

@@ -20,12 +20,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/// All gateways push their backlog at once and retry blindly. A control loads the same batches four at a time.
+/// All gateways push their backlog at once and retry blindly. A control loads the same batches a few at a time.
 record ReconnectBurstScenario(BenchContext context) {
-    private static final int CONTROL_CONCURRENCY = 4;
 
     /// The ratio of the largest batch to the smallest one, which has the size of a live push.
-    private static final int SIZE_SPREAD = 50;
+    static final int SIZE_SPREAD = 50;
 
     /// Further gateways repeat these bodies under their own labels, so that the benchmark needs 2 GB.
     private static final int MAX_BODY_COUNT = 160;
@@ -64,14 +63,13 @@ record ReconnectBurstScenario(BenchContext context) {
         SalesTable burstTable = createTable("burst");
         SalesTable controlTable = createTable("control");
         List<BacklogRun.Entry> backlog = generateBacklog(burstTable.getGenerator(), secondAuthorization);
-        SalesBatch liveBatch =
-                burstTable.getGenerator().generateLiveBatch(MAX_BODY_COUNT, getMaxBatchBytes() / SIZE_SPREAD);
+        SalesBatch liveBatch = burstTable.getGenerator().generateLiveBatch(MAX_BODY_COUNT, getLiveBatchBytes());
         BacklogRun.Result burst = new BacklogRun(context, burstTable, backlog).loadBacklog(backlog.size(), liveBatch);
         List<BacklogRun.Entry> fastBacklog = backlog.stream()
                 .map(entry -> new BacklogRun.Entry(entry.batch(), entry.authorization(), /* isSlow= */ false))
                 .toList();
-        BacklogRun.Result control =
-                new BacklogRun(context, controlTable, fastBacklog).loadBacklog(CONTROL_CONCURRENCY, liveBatch);
+        BacklogRun.Result control = new BacklogRun(context, controlTable, fastBacklog)
+                .loadBacklog(context.options().getClientCount(), liveBatch);
 
         reportThroughput(burst, control);
         reportLatency(burst, control);
@@ -101,7 +99,7 @@ record ReconnectBurstScenario(BenchContext context) {
     }
 
     private List<BacklogRun.Entry> generateBacklog(SalesGenerator generator, String secondAuthorization) {
-        int gatewayCount = context.options().getClientCount();
+        int gatewayCount = context.options().gatewayCount;
         int bodyCount = Math.min(gatewayCount, MAX_BODY_COUNT);
         List<SalesBatch> bodies = IntStream.range(0, bodyCount)
                 .parallel()
@@ -123,7 +121,7 @@ record ReconnectBurstScenario(BenchContext context) {
     private void reportThroughput(BacklogRun.Result burst, BacklogRun.Result control) {
         BenchReport report = context.report();
         RequestSamples batches = burst.getAllBatches();
-        report.addExpectingZero("unloadedBatchCount", context.options().getClientCount() - (long) batches.getCount());
+        report.addExpectingZero("unloadedBatchCount", context.options().gatewayCount - (long) batches.getCount());
         report.addFigure("drainSeconds", batches.getElapsedSeconds());
         report.addCount("retryCount", batches.getFailureCount());
         report.addFigure("controlMbPerSecond", control.megabytesPerSecond());
@@ -158,7 +156,7 @@ record ReconnectBurstScenario(BenchContext context) {
     /// Pushes the largest batch again and again while small ones saturate the cluster.
     private void measureLargeAmongSmall() {
         SalesTable table = context.table();
-        SalesBatch small = table.getGenerator().generateLiveBatch(0, getMaxBatchBytes() / SIZE_SPREAD);
+        SalesBatch small = table.getGenerator().generateLiveBatch(0, getLiveBatchBytes());
         SalesBatch large = table.getGenerator().generateLiveBatch(1, getMaxBatchBytes());
         List<RequestSample> samples = new ArrayList<>();
         try (Traffic traffic = context.createTraffic(table, context.getNodeIndexes())) {
@@ -184,6 +182,10 @@ record ReconnectBurstScenario(BenchContext context) {
     }
 
     private int getMaxBatchBytes() {
+        return SIZE_SPREAD * getLiveBatchBytes();
+    }
+
+    private int getLiveBatchBytes() {
         return context.options().getShape().batchBytes();
     }
 
