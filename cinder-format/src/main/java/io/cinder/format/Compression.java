@@ -34,6 +34,20 @@ public enum Compression {
         return maxBlockBytes;
     }
 
+    /// Returns an upper bound on the heap and native memory of a decompressor that has produced `outputBytes`.
+    public long getMemoryBytes(long outputBytes) {
+        return switch (this) {
+            case NONE -> 0;
+            case GZIP, DEFLATE -> maxBlockBytes;
+            // The window is native memory, whose pages are mapped only as output fills them.
+            case ZSTD -> 4L * maxBlockBytes + Math.min(outputBytes, 1L << MAX_ZSTD_WINDOW_BITS);
+            // One compressed and one decompressed block.
+            case LZ4 -> 2L * maxBlockBytes;
+            // Five bytes for each of a block's 900,000, and the Huffman tables.
+            case BZIP2 -> 5_000_000;
+        };
+    }
+
     /// Opens a stream that reads all concatenated members or frames, and fails on truncation and on trailing bytes.
     InputStream openStream(InputStream source) throws IOException {
         return switch (this) {

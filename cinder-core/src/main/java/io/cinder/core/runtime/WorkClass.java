@@ -6,6 +6,8 @@ public enum WorkClass {
     LOG_IO,
     /// Parsing, sorting and encoding of pushes and event log batches.
     LOAD,
+    /// The same for large pushes while others like them wait for admission. It yields to all but `BULK`.
+    BACKLOG,
     /// Scans, and the repair reads on which a query waits.
     QUERY,
     /// Compaction, repair, scrub and checkpoints.

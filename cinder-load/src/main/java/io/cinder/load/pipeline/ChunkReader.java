@@ -26,7 +26,7 @@ public final class ChunkReader implements AutoCloseable {
             boolean hasMoreOutput,
             long retainedBytes) {}
 
-    private final @Nullable InputDecoder decoder;
+    private @Nullable InputDecoder decoder;
     private byte[] incompleteRecord = new byte[0];
     private boolean hasAllInput;
     private boolean ended;
@@ -64,6 +64,8 @@ public final class ChunkReader implements AutoCloseable {
     public void close() {
         if (decoder != null) {
             decoder.close();
+            // Its buffers are no longer charged, although the load may still wait for its replicas.
+            decoder = null;
         }
     }
 

@@ -1,24 +1,20 @@
 package io.cinder.load.pipeline;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.load.admission.LoadMemory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/// Takes parts from an [InputQueue] as fast as the budgets allow. It belongs to the event loop.
+/// Takes parts from an [InputQueue] as fast as memory allows. It belongs to the event loop.
 ///
-/// Memory for a part is requested only once its first bytes have arrived, and a part that then stalls is cut short if
-/// other loads wait. So a stalled upload holds nothing of the [MemoryBudget].
+/// Memory for a part is charged only once its first bytes have arrived, and a part that then stalls can be cut short.
 final class InputFeeder {
-    /// A load may always hold one chunk that arrives, one that is encoded and one that is replicated.
-    private static final int GUARANTEED_CHUNK_COUNT = 3;
-
-    /// One load may read ahead this fraction of the budget, so that its body arrives whole even if replicas are slow.
-    private static final int READ_AHEAD_DIVISOR = 4;
-
     /// The approximate heap size of the objects of one load.
     private static final int LOAD_OVERHEAD_BYTES = 8 << 10;
+
+    /// The memory of a load that waits for admission.
+    static final int MAX_WAITING_BYTES = LOAD_OVERHEAD_BYTES + 2 * InputQueue.PREFETCH_BYTES;
 
     /// A part, and the bytes that the load's account holds for it.
     record ReservedPart(InputPart part, long reservedBytes) {}
@@ -31,97 +27,107 @@ final class InputFeeder {
         ENDED
     }
 
-    private final PipelineContext context;
     private final int chunkBytes;
     private final InputQueue input;
-    private final MemoryBudget.Account account;
-    private final StreamBudget.Lease lease;
+    private final LoadMemory.Account account;
     private final int expansionFactor;
-    private final Runnable onPart;
+    private final Runnable onProgress;
     private final Consumer<CinderException> onFailure;
     private final Queue<ReservedPart> parts = new ArrayDeque<>();
     private State state = State.IDLE;
-    private long fillStartNanos;
 
     /// @param expansionFactor the bytes to reserve per input byte
+    /// @param onProgress runs when a part has arrived, or its first bytes have; it must call [#readAhead]
     InputFeeder(
-            PipelineContext context,
+            int chunkBytes,
             InputQueue input,
-            MemoryBudget.Account account,
+            LoadMemory.Account account,
             int expansionFactor,
-            Runnable onPart,
+            Runnable onProgress,
             Consumer<CinderException> onFailure) {
-        this.context = context;
-        this.chunkBytes = context.config().chunkBytes();
+        this.chunkBytes = chunkBytes;
         this.input = input;
         this.account = account;
-        this.lease = context.streamBudget().openLease(onFailure);
         this.expansionFactor = expansionFactor;
-        this.onPart = onPart;
+        this.onProgress = onProgress;
         this.onFailure = onFailure;
     }
 
-    @Nullable
-    ReservedPart pollPart() {
-        return parts.poll();
+    boolean hasPart() {
+        return !parts.isEmpty();
+    }
+
+    ReservedPart removePart() {
+        return parts.remove();
+    }
+
+    /// Returns the memory of the next part, or an upper bound if it has not arrived.
+    long getNextPartBytes() {
+        return hasPart() ? parts.element().reservedBytes() : computeMaxReservation();
+    }
+
+    boolean isAwaitingMemory() {
+        return state == State.AWAITING_MEMORY;
+    }
+
+    boolean isAwaitingClient() {
+        return !hasPart() && (state == State.AWAITING_FIRST_BYTES || state == State.FILLING_PART);
     }
 
     /// Accounts for what the stream keeps between chunks. It may fail the load.
     void setRetainedBytes(long retainedBytes) {
-        lease.setSize(LOAD_OVERHEAD_BYTES
+        account.setStateBytes(LOAD_OVERHEAD_BYTES
                 + Math.min(2L * InputQueue.PREFETCH_BYTES, input.getMaxRemainingBytes())
                 + retainedBytes);
     }
 
-    /// Starts to read the next part, unless the load holds enough.
-    void readAhead() {
-        if (state == State.IDLE && mayReadAhead()) {
-            state = State.AWAITING_FIRST_BYTES;
-            lease.setIdle(true);
-            input.requestBytes(Math.min(InputQueue.PREFETCH_BYTES, chunkBytes), this::requestMemory);
+    /// Continues to read, if there is memory.
+    ///
+    /// @param hasGrant the next part counts as work in progress, and so needs no free memory
+    void readAhead(boolean hasGrant) {
+        if (state == State.IDLE) {
+            setState(State.AWAITING_FIRST_BYTES);
+            input.requestBytes(Math.min(InputQueue.PREFETCH_BYTES, chunkBytes), this::handleFirstBytes);
+        } else if (state == State.AWAITING_MEMORY) {
+            long sizeBytes = computeMaxReservation();
+            if (hasGrant && !hasPart()) {
+                account.addBytes(sizeBytes);
+            } else if (!account.tryAddBytes(sizeBytes)) {
+                return;
+            }
+            setState(State.FILLING_PART);
+            input.requestBytes(chunkBytes, () -> takePart(sizeBytes));
         }
     }
 
-    void interruptIfStalled() {
-        if (state == State.FILLING_PART
-                && context.scheduler().getNanoTime() - fillStartNanos
-                        >= context.config().stallTimeout().toNanos()) {
+    /// Ends the part that is being filled, with the bytes that have arrived.
+    void cutPart() {
+        if (state == State.FILLING_PART) {
             input.interruptRequest();
         }
     }
 
     void close() {
-        state = State.ENDED;
+        setState(State.ENDED);
         input.close();
-        lease.close();
+        account.setStateBytes(0);
         parts.forEach(reserved -> reserved.part().release());
         parts.clear();
     }
 
-    private boolean mayReadAhead() {
-        long heldBytes = account.getHeldBytes();
-        return heldBytes < (long) GUARANTEED_CHUNK_COUNT * chunkBytes
-                || (context.memoryBudget().hasSpareCapacity()
-                        && heldBytes < context.config().memoryBudgetBytes() / READ_AHEAD_DIVISOR);
+    private void setState(State newState) {
+        state = newState;
+        account.setIdle(state == State.AWAITING_FIRST_BYTES || state == State.FILLING_PART);
     }
 
-    private void requestMemory() {
+    private void handleFirstBytes() {
         if (state == State.AWAITING_FIRST_BYTES) {
-            state = State.AWAITING_MEMORY;
-            lease.setIdle(false);
-            long grantedBytes = computeReservation(Math.min(chunkBytes, input.getMaxRemainingBytes()));
-            account.requestBytes(grantedBytes, () -> fillPart(grantedBytes));
+            setState(State.AWAITING_MEMORY);
+            onProgress.run();
         }
     }
 
-    private void fillPart(long grantedBytes) {
-        state = State.FILLING_PART;
-        fillStartNanos = context.scheduler().getNanoTime();
-        lease.setIdle(true);
-        input.requestBytes(chunkBytes, () -> takePart(grantedBytes));
-    }
-
-    private void takePart(long grantedBytes) {
+    private void takePart(long chargedBytes) {
         if (state != State.FILLING_PART) {
             return;
         }
@@ -132,12 +138,15 @@ final class InputFeeder {
             onFailure.accept(failure);
             return;
         }
-        state = part.isLast() ? State.ENDED : State.IDLE;
-        lease.setIdle(false);
+        setState(part.isLast() ? State.ENDED : State.IDLE);
         long reservedBytes = computeReservation(part.memoryBytes());
         parts.add(new ReservedPart(part, reservedBytes));
-        account.addBytes(reservedBytes - grantedBytes);
-        onPart.run();
+        account.addBytes(reservedBytes - chargedBytes);
+        onProgress.run();
+    }
+
+    private long computeMaxReservation() {
+        return computeReservation(Math.min(chunkBytes, input.getMaxRemainingBytes()));
     }
 
     private long computeReservation(long inputBytes) {

@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.pipeline.InputPart.Fragment;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class InputQueue {
     private long requestedBytes;
     private long addedBytes;
     private long takenBytes;
+    private long lastAddNanos;
     private @Nullable Runnable onAvailable;
     private boolean paused = true;
     private boolean ended;
@@ -49,6 +51,7 @@ public final class InputQueue {
         var fragment = new Fragment(bytes, onRelease);
         fragments.add(fragment);
         addedBytes += bytes.remaining();
+        lastAddNanos = scheduler.getNanoTime();
         queuedBytes += fragment.getMemoryBytes();
         // After the last declared byte, a pause would only delay the end of the input by two thread switches.
         paused = queuedBytes >= requestedBytes + PREFETCH_BYTES && addedBytes != declaredBytes.orElse(Long.MAX_VALUE);
@@ -70,6 +73,10 @@ public final class InputQueue {
 
     public synchronized boolean isComplete() {
         return ended;
+    }
+
+    public synchronized boolean hasReceivedWithin(Duration interval) {
+        return addedBytes > 0 && scheduler.getNanoTime() - lastAddNanos < interval.toNanos();
     }
 
     public OptionalLong getDeclaredBytes() {

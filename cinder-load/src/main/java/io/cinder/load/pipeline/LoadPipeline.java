@@ -7,6 +7,9 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
+import io.cinder.load.admission.FlowKey;
+import io.cinder.load.admission.LoadAdmission;
+import io.cinder.load.admission.LoadMemory;
 import io.cinder.load.pipeline.InputFeeder.ReservedPart;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Instant;
@@ -15,204 +18,250 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Turns one input into segments while it still arrives. It belongs to the event loop.
 ///
-/// Each chunk is one worker task. The task first runs the sequential steps of the [StreamReader], then lets the next
-/// task start, and then parses and encodes in parallel with it. Results are consumed in input order, so line numbers
-/// are absolute and the reported error is the first one.
+/// Each chunk is one worker task, and needs a grant from [LoadAdmission]. The task first runs the sequential steps of
+/// the [StreamReader], then lets the next task start, and then parses and encodes in parallel with it. Results are
+/// consumed in input order, so line numbers are absolute and the reported error is the first one.
 public final class LoadPipeline {
     private static final Logger LOG = LoggerFactory.getLogger(LoadPipeline.class);
 
     /// The assumed ratio of decompressed to compressed size.
     private static final int COMPRESSION_RATIO = 16;
 
-    /// How many chunks a decompressor may run ahead of replication. One decompressor cannot keep more tasks busy.
-    private static final int DECOMPRESSED_CHUNK_COUNT = 4;
-
     private static final InputPart NO_INPUT = new InputPart(List.of(), 0, false);
 
-    private record Target(RowEncoder encoder, RowTally tally, SegmentBuffer segments) {}
+    /// A pipeline takes these states in order, except that each can be followed by `CLOSED`.
+    private enum State {
+        /// It waits for admission, and reads nothing.
+        QUEUED,
+        /// It receives input, until its owner says whether to parse it.
+        BUFFERING,
+        /// It hashes chunks, and parses them if it has a target.
+        PROCESSING,
+        /// The input is consumed, and the last segments are being written.
+        DRAINING,
+        CLOSED
+    }
+
+    private record Target(RowEncoder encoder, RowCounters counters, SegmentBuffer segments) {}
 
     private record TaskResult(
             StreamReader.Step step, @Nullable EncodedChunk encodedChunk) {}
 
-    private record Task(long index, long reservedBytes, CompletableFuture<TaskResult> result) {}
+    private record Task(long index, long reservedBytes, long grantedBytes, CompletableFuture<TaskResult> result) {}
 
     private final PipelineContext context;
     private final InputQueue input;
     private final InputOptions options;
-    private final MemoryBudget.Account account;
+    private final int chunkBytes;
+    private final LoadAdmission.Ticket ticket;
+    private final LoadMemory.Account account;
     private final InputFeeder feeder;
     private final StreamReader reader;
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final CompletableFuture<InputSummary> result = new CompletableFuture<>();
+    private State state = State.QUEUED;
     private Cancellable timer = () -> {};
-    /// Null while the input is only hashed.
     private @Nullable Target target;
-    private boolean processing;
+
+    /// The grant for the next task; 0 if there is none.
+    private long grantedBytes;
+
     private long startedTaskCount;
     private long readChunkCount;
     private boolean hasMoreOutput;
-    private boolean lastChunkConsumed;
-    private boolean closed;
 
-    LoadPipeline(PipelineContext context, InputQueue input, InputOptions options) {
+    LoadPipeline(PipelineContext context, FlowKey flowKey, InputQueue input, InputOptions options) {
         this.context = context;
         this.input = input;
         this.options = options;
-        this.account = context.memoryBudget().openAccount();
+        this.chunkBytes = context.config().chunkBytes();
+        this.ticket = context.admission().openTicket(flowKey, this::cancel);
+        this.account = context.memory().openAccount(flowKey, this::cancel);
         this.feeder = new InputFeeder(
-                context, input, account, options.needsDecoding() ? COMPRESSION_RATIO : 1, this::advance, this::cancel);
+                chunkBytes,
+                input,
+                account,
+                options.needsDecoding() ? COMPRESSION_RATIO : 1,
+                this::advance,
+                this::cancel);
         this.reader = new StreamReader(context, options);
     }
 
-    /// Waits until no older load waits for memory, starts to receive input and runs `onAdmitted`. The input is
-    /// buffered until [#startParsing] or [#skipParsing].
+    /// Waits for admission, starts to receive input and runs `onAdmitted`. The input is buffered until
+    /// [#startParsing] or [#skipParsing].
     ///
     /// The result completes when the input has ended and all its segments are written. It fails with
     /// `OVERLOADED` if admission takes too long.
     public CompletableFuture<InputSummary> start(Runnable onAdmitted) {
+        timer = context.scheduler().schedule(context.config().admissionTimeout(), this::refuseAdmission);
         try {
             context.config().checkInputSize(input.getDeclaredBytes().orElse(0));
             feeder.setRetainedBytes(0);
         } catch (CinderException failure) {
             cancel(failure);
         }
-        if (!closed) {
-            timer = context.scheduler().schedule(context.config().admissionTimeout(), this::refuseAdmission);
-            account.requestBytes(0, () -> {
-                timer.cancel();
-                scheduleStallCheck();
+        requestGrant(() -> {
+            state = State.BUFFERING;
+            timer.cancel();
+            scheduleStallCheck();
+            chargeReader(0);
+            if (state != State.CLOSED) {
                 onAdmitted.run();
-                advance();
-            });
-        }
+            }
+        });
         return result;
     }
 
     /// Parses the input as rows of `table`. If the options do not fit the table, it throws or fails the result.
-    public void startParsing(TableDefinition table, Instant currentTime, RowTally tally, SegmentSink sink) {
-        var segments = new SegmentBuffer(context, table.schema(), account, sink, this::advance, this::cancel);
-
+    public void startParsing(TableDefinition table, Instant currentTime, RowCounters counters, SegmentSink sink) {
+        var segments = new SegmentBuffer(context, table.schema(), ticket, account, sink, this::advance, this::cancel);
+        Supplier<Target> createTarget =
+                () -> new Target(context.encoders().getEncoder(options, table, currentTime), counters, segments);
         if (options.hasExpressions()) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(
-                    context.workspaces()
-                            .submitTask(
-                                    WorkClass.LOAD,
-                                    _ -> new Target(
-                                            context.encoders().getEncoder(options, table, currentTime),
-                                            tally,
-                                            segments)),
+                    context.workers().submit(WorkClass.LOAD, createTarget::get),
                     context.scheduler(),
-                    this::setTarget,
+                    this::startProcessing,
                     this::cancel);
         } else {
-            setTarget(new Target(context.encoders().getEncoder(options, table, currentTime), tally, segments));
-        }
-    }
-
-    private void setTarget(Target boundTarget) {
-        if (!processing) {
-            target = boundTarget;
-            processing = true;
-            advance();
+            startProcessing(createTarget.get());
         }
     }
 
     /// Only hashes the rest of the input, and writes no more segments.
     public void skipParsing() {
-        long discardedBytes = target == null ? 0 : target.segments().getBufferedBytes();
-        target = null;
-        processing = true;
-        account.addBytes(-discardedBytes);
-        advance();
+        if (target != null) {
+            target.segments().discardSegments();
+            target = null;
+        }
+        startProcessing(null);
+    }
+
+    /// See [LoadAdmission.Ticket#isBacklog].
+    public boolean isBacklog() {
+        return ticket.isBacklog();
     }
 
     /// Fails the result, unless it is complete.
     public void cancel(CinderException cause) {
-        if (!closed) {
-            releaseResources();
+        if (state != State.CLOSED) {
+            close();
             result.completeExceptionally(cause);
         }
+    }
+
+    private void startProcessing(@Nullable Target newTarget) {
+        if (state == State.BUFFERING) {
+            state = State.PROCESSING;
+            target = newTarget;
+        }
+        advance();
     }
 
     private void refuseAdmission() {
         cancel(new CinderException(
                 ErrorCode.OVERLOADED,
-                "The node is overloaded: memoryBudgetBytes=%d stayed in use for admissionTimeoutMs=%d"
-                        .formatted(
-                                context.config().memoryBudgetBytes(),
-                                context.config().admissionTimeout().toMillis())));
+                "The node is overloaded: the load was not admitted within admissionTimeoutMs=%d"
+                        .formatted(context.config().admissionTimeout().toMillis())));
     }
 
-    /// While other loads wait for memory, this one passes on what it holds instead of waiting for its client.
+    /// A load that waits for its client returns its grant, and passes on what it holds if other loads need the memory.
     private void scheduleStallCheck() {
         timer = context.scheduler().schedule(context.config().stallTimeout(), () -> {
             scheduleStallCheck();
-            boolean isContended = context.memoryBudget().hasWaiters();
-            if (isContended) {
-                feeder.interruptIfStalled();
+            if (!feeder.isAwaitingClient()) {
+                return;
             }
-            if (target != null
-                    && (isContended
-                            ? target.segments().getBufferedBytes() > 0
-                            : target.segments().isFull())) {
-                target.segments().flushSegments(/* isLast= */ false);
+            resizeGrant(0);
+            if (!account.isWithinShare()) {
+                feeder.cutPart();
+                if (target != null && !target.segments().isEmpty()) {
+                    target.segments().flushSegments(/* isLast= */ false);
+                }
             }
         });
     }
 
     private void advance() {
-        if (closed) {
-            return;
-        }
-        if (!lastChunkConsumed) {
-            startNextTask();
-            feeder.readAhead();
-        } else if (target == null || !target.segments().isWriting()) {
-            releaseResources();
-            result.complete(reader.getSummary());
-        }
-    }
-
-    private void startNextTask() {
-        if (!processing || readChunkCount < startedTaskCount) {
-            return;
-        }
-        int chunkBytes = context.config().chunkBytes();
-        if (!hasMoreOutput) {
-            ReservedPart next = feeder.pollPart();
-            if (next != null) {
-                submitTask(next.part(), next.reservedBytes());
+        switch (state) {
+            case QUEUED, CLOSED -> {}
+            case BUFFERING -> {
+                resizeGrant(Math.min(grantedBytes, computeTaskCost()));
+                feeder.readAhead(grantedBytes > 0);
             }
-            return;
-        }
-        // The decompressor takes its memory without waiting, because the budget may be full of input that waits for it.
-        long outputChunkCount =
-                tasks.size() + (target == null ? 0 : target.segments().getWritingBytes() / chunkBytes);
-        if (outputChunkCount < (context.memoryBudget().hasSpareCapacity() ? DECOMPRESSED_CHUNK_COUNT : 1)) {
-            submitTask(NO_INPUT, chunkBytes);
-            account.addBytes(chunkBytes);
+            case PROCESSING -> {
+                if (grantedBytes > 0 && readChunkCount == startedTaskCount && hasNextChunk()) {
+                    submitTask();
+                }
+                feeder.readAhead(grantedBytes > 0);
+                if (grantedBytes == 0 && (hasNextChunk() || feeder.isAwaitingMemory())) {
+                    requestGrant(() -> {});
+                }
+            }
+            case DRAINING -> {
+                if (target == null || !target.segments().isWriting()) {
+                    close();
+                    result.complete(reader.getSummary());
+                }
+            }
         }
     }
 
-    private void submitTask(InputPart part, long reservedBytes) {
+    private boolean hasNextChunk() {
+        return hasMoreOutput || feeder.hasPart();
+    }
+
+    private void requestGrant(Runnable onGranted) {
+        long sizeBytes = computeTaskCost();
+        ticket.requestBytes(sizeBytes, () -> {
+            grantedBytes = sizeBytes;
+            onGranted.run();
+            advance();
+        });
+    }
+
+    private void resizeGrant(long sizeBytes) {
+        ticket.addBytes(sizeBytes - grantedBytes);
+        grantedBytes = sizeBytes;
+    }
+
+    /// Includes the decompressor, so that small compressed bodies wait for each other instead of exhausting memory.
+    private long computeTaskCost() {
+        return (hasMoreOutput ? chunkBytes : Math.max(1, feeder.getNextPartBytes()))
+                + options.compression().getMemoryBytes(chunkBytes);
+    }
+
+    /// Charges what the reader keeps, and what its decompressor will allocate for the next chunk. It may fail the load.
+    private void chargeReader(long retainedBytes) {
+        feeder.setRetainedBytes(
+                retainedBytes + options.compression().getMemoryBytes((readChunkCount + 1) * chunkBytes));
+    }
+
+    private void submitTask() {
+        resizeGrant(computeTaskCost());
+        ReservedPart next = hasMoreOutput ? new ReservedPart(NO_INPUT, chunkBytes) : feeder.removePart();
+        account.addBytes(hasMoreOutput ? chunkBytes : 0);
         long taskIndex = startedTaskCount++;
-        Target taskTarget = target;
-        CompletableFuture<TaskResult> taskResult = context.workspaces()
-                .submitTask(WorkClass.LOAD, workspace -> runTask(taskIndex, part, taskTarget, workspace));
-        tasks.add(new Task(taskIndex, reservedBytes, taskResult));
+        RowEncoder encoder = target == null ? null : target.encoder();
+        CompletableFuture<TaskResult> taskResult = context.tasks()
+                .submitTask(isBacklog(), workspace -> runTask(taskIndex, next.part(), encoder, workspace));
+        tasks.add(new Task(taskIndex, next.reservedBytes(), grantedBytes, taskResult));
+        grantedBytes = 0;
+        hasMoreOutput = false;
         Futures.addCallback(taskResult, context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
     }
 
     /// Runs on a worker.
-    private TaskResult runTask(long taskIndex, InputPart part, @Nullable Target taskTarget, TaskWorkspace workspace) {
-        StreamReader.Step step = reader.readPart(part, taskTarget == null ? null : taskTarget.encoder(), workspace);
+    private TaskResult runTask(long taskIndex, InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
+        StreamReader.Step step = reader.readPart(part, encoder, workspace);
         if (step.encoding() == null) {
             return new TaskResult(step, null);
         }
@@ -227,16 +276,16 @@ public final class LoadPipeline {
 
     /// Lets the next task use the reader. Only the first call for a task has an effect.
     private void releaseReader(long taskIndex, StreamReader.Step step) {
-        if (!closed && taskIndex == readChunkCount && !step.isLast()) {
+        if (state == State.PROCESSING && taskIndex == readChunkCount && !step.isLast()) {
             readChunkCount++;
             hasMoreOutput = step.hasMoreOutput();
-            feeder.setRetainedBytes(step.retainedBytes());
+            chargeReader(step.retainedBytes());
         }
     }
 
     private void consumeResults() {
         try {
-            while (!closed && !tasks.isEmpty() && tasks.element().result().isDone()) {
+            while (!tasks.isEmpty() && tasks.element().result().isDone()) {
                 consumeResult(tasks.remove());
             }
         } catch (CinderException | CompletionException failure) {
@@ -248,18 +297,22 @@ public final class LoadPipeline {
     private void consumeResult(Task task) {
         TaskResult taskResult = task.result().join();
         boolean isLast = taskResult.step().isLast();
+        account.addBytes(-task.reservedBytes());
+        ticket.addBytes(-task.grantedBytes());
         if (target != null && taskResult.encodedChunk() != null) {
             writeChunk(target, taskResult.encodedChunk(), isLast);
         }
-        lastChunkConsumed = isLast;
         releaseReader(task.index(), taskResult.step());
-        account.addBytes(-task.reservedBytes());
+        if (isLast && state == State.PROCESSING) {
+            closeInput();
+            state = State.DRAINING;
+        }
     }
 
-    private void writeChunk(Target target, EncodedChunk chunk, boolean isLast) {
-        target.tally().addChunk(chunk);
+    private static void writeChunk(Target target, EncodedChunk chunk, boolean isLast) {
+        target.counters().addChunk(chunk);
         if (isLast) {
-            target.tally().checkFilterRatio();
+            target.counters().checkFilterRatio();
         }
         target.segments().addSegments(chunk.segments());
         if (isLast || target.segments().isFull()) {
@@ -267,23 +320,25 @@ public final class LoadPipeline {
         }
     }
 
-    private void releaseResources() {
-        closed = true;
-        timer.cancel();
-        feeder.close();
-        account.close();
-        if (options.needsDecoding() || options.format() == InputFormat.PARQUET) {
-            closeReader();
+    private void close() {
+        if (state != State.DRAINING) {
+            closeInput();
         }
+        state = State.CLOSED;
+        timer.cancel();
+        ticket.close();
+        account.close();
         tasks.clear();
     }
 
-    /// Waits for the tasks that may still use the reader. Closing a spool file blocks.
-    private void closeReader() {
-        CompletableFuture<?> runningTasks =
-                Futures.allOf(tasks.stream().map(Task::result).toList());
+    private void closeInput() {
+        feeder.close();
+        if (startedTaskCount == 0 || !(options.needsDecoding() || options.format() == InputFormat.PARQUET)) {
+            return;
+        }
+        // Running tasks may still use the reader, and closing a spool file blocks.
         Futures.addCallback(
-                runningTasks
+                Futures.allOf(tasks.stream().map(Task::result).toList())
                         .handle((_, _) -> reader)
                         .thenCompose(_ -> context.workers().submit(WorkClass.LOAD, () -> {
                             reader.close();

@@ -2,15 +2,17 @@ package io.cinder.load.pipeline;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryShare;
 import java.time.Duration;
 
 /// The sizes and timeouts of load pipelines.
 ///
 /// @param chunkBytes the input that one task parses, sorts and encodes, and the segments that one write carries
 /// @param mergeBytes the tiny segments that a [SegmentBuffer] collects for one merge
-/// @param memoryBudgetBytes the limit of the [MemoryBudget]; the [StreamBudget] gets half as much
-/// @param admissionTimeout how long a new load waits for memory before it is refused; below usual client timeouts
-/// @param stallTimeout how long a load may hold memory for bytes that have not arrived while other loads need it
+/// @param memoryBudgetBytes for input and segments; workspaces get half as much in addition
+/// @param admissionTimeout how long a new load waits before it is refused
+/// @param stallTimeout how long a load may hold a grant, or memory that others need, for bytes that have not arrived
 /// @param maxInputBytes after decompression; bounds the pending segments that replicas track for one load
 public record PipelineConfig(
         int chunkBytes,
@@ -20,21 +22,27 @@ public record PipelineConfig(
         Duration stallTimeout,
         long maxInputBytes) {
     /// Smaller chunks give more and smaller segments; larger ones no longer sort within the CPU caches.
-    private static final int MIN_CHUNK_BYTES = 1 << 20;
+    private static final int MIN_CHUNK_BYTES = 512 << 10;
     private static final int MAX_CHUNK_BYTES = 4 << 20;
 
     /// Keeps a merge, and the write that follows it, within a fraction of a second.
     private static final long MAX_MERGE_BYTES = 16 << 20;
 
-    /// Gives the memory budget a quarter of the heap. Each core's scratch memory is about four chunks, and all cores
-    /// together get at most another quarter. A merge gets half of one load's read-ahead.
+    /// This many tasks encode 2 GB/s. More run only if there is memory for them at the largest chunk size.
+    private static final int SUFFICIENT_TASK_COUNT = 6;
+
+    /// Longer than usual client timeouts: a refused client uploads its body again at once, and a waiting one is free.
+    private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(15);
+
+    /// Gives input and segments the memory that is guaranteed to loads.
     public static PipelineConfig forMachine(long heapBytes, int processorCount) {
-        int chunkBytes = Math.clamp(heapBytes / 16 / processorCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        long budgetBytes = new MemoryPolicy(heapBytes).getGuaranteedBytes(MemoryShare.LOAD);
+        long workspaceBytes = budgetBytes / 2 / Math.clamp(processorCount, 2, SUFFICIENT_TASK_COUNT);
         return new PipelineConfig(
-                chunkBytes,
-                Math.min(MAX_MERGE_BYTES, heapBytes / 32),
-                heapBytes / 4,
-                Duration.ofSeconds(3),
+                Math.clamp(workspaceBytes / TaskQueue.WORKSPACE_CHUNK_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
+                Math.min(MAX_MERGE_BYTES, budgetBytes / 8),
+                budgetBytes,
+                ADMISSION_TIMEOUT,
                 Duration.ofMillis(100),
                 10L << 30);
     }

@@ -3,6 +3,8 @@ package io.cinder.load.pipeline;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.Workers;
+import io.cinder.load.admission.LoadAdmission;
+import io.cinder.load.admission.LoadMemory;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -13,10 +15,10 @@ record PipelineContext(
         Disk disk,
         AtomicLong spoolFileCount,
         PipelineConfig config,
-        MemoryBudget memoryBudget,
-        StreamBudget streamBudget,
+        LoadAdmission admission,
+        LoadMemory memory,
         EncoderCache encoders,
-        WorkspacePool workspaces) {
+        TaskQueue tasks) {
     SpoolFile createSpoolFile() throws IOException {
         return new SpoolFile(disk, "spool-" + spoolFileCount.incrementAndGet());
     }

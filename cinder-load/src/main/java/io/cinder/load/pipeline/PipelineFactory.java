@@ -1,13 +1,19 @@
 package io.cinder.load.pipeline;
 
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.format.InputOptions;
+import io.cinder.load.admission.FlowKey;
+import io.cinder.load.admission.LoadAdmission;
+import io.cinder.load.admission.LoadMemory;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -15,33 +21,58 @@ import java.util.function.Function;
 public final class PipelineFactory {
     private static final long RECENT_PUSH_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /// A flow that is alone gets a third: one chunk that a processor encodes, and one that is replicated.
+    private static final int CAPACITY_CHUNKS_PER_PROCESSOR = 6;
+
+    /// Keeps the round trips to the replicas from limiting a node with few processors.
+    private static final int MIN_CAPACITY_CHUNK_COUNT = 24;
+
+    private final MemoryPool pool;
     private final PipelineContext context;
     private long lastPushNanos;
 
     public PipelineFactory(Environment environment, PipelineConfig config, PrometheusRegistry registry) {
-        var memoryBudget = new MemoryBudget(config.memoryBudgetBytes());
-        var streamBudget = new StreamBudget(environment.scheduler(), config.memoryBudgetBytes() / 2);
+        pool = environment.memory().getPool(MemoryShare.LOAD);
         context = new PipelineContext(
                 environment.scheduler(),
                 environment.workers(),
                 environment.disk(),
                 new AtomicLong(),
                 config,
-                memoryBudget,
-                streamBudget,
+                createAdmission(environment, config),
+                new LoadMemory(environment.scheduler(), pool, config.memoryBudgetBytes()),
                 new EncoderCache(),
-                new WorkspacePool(environment, config.chunkBytes()));
+                new TaskQueue(environment, config));
         lastPushNanos = environment.scheduler().getNanoTime() - RECENT_PUSH_NANOS;
         GaugeWithCallback.builder()
                 .name("cinder_load_memory_bytes")
                 .help("The used part of the memory budget of loads")
-                .callback(gauge -> gauge.call((double) memoryBudget.getUsedBytes()))
+                .callback(gauge -> gauge.call((double) getUsedMemoryBytes()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("cinder_pushes_waiting")
+                .help("Pushes that wait for admission")
+                .callback(gauge -> gauge.call((double) context.admission().getWaitingCount()))
                 .register(registry);
     }
 
-    public LoadPipeline createPipeline(InputQueue input, InputOptions options) {
+    /// Work in progress gets at most a quarter of the memory. Waiting loads get three eighths, which leaves stream
+    /// state for admitted ones.
+    private static LoadAdmission createAdmission(Environment environment, PipelineConfig config) {
+        long maxBytes = config.memoryBudgetBytes() / 4;
+        long chunkCount = Math.max(
+                MIN_CAPACITY_CHUNK_COUNT,
+                CAPACITY_CHUNKS_PER_PROCESSOR * environment.workers().getParallelism(WorkClass.LOAD));
+        return new LoadAdmission(
+                environment.scheduler(),
+                Math.min(maxBytes, chunkCount * config.chunkBytes()),
+                config.chunkBytes(),
+                Math.ceilDiv(config.memoryBudgetBytes() / 8 * 3, InputFeeder.MAX_WAITING_BYTES));
+    }
+
+    public LoadPipeline createPipeline(FlowKey flowKey, InputQueue input, InputOptions options) {
         lastPushNanos = context.scheduler().getNanoTime();
-        return new LoadPipeline(context, input, options);
+        return new LoadPipeline(context, flowKey, input, options);
     }
 
     public boolean hasRecentPush() {
@@ -52,17 +83,35 @@ public final class PipelineFactory {
     ///
     /// @param onGranted runs now, or when memory is free
     public Cancellable reserveMemory(long sizeBytes, Runnable onGranted) {
-        MemoryBudget.Account account = context.memoryBudget().openAccount();
-        account.requestBytes(sizeBytes, onGranted);
-        return account::close;
+        LoadMemory.Account account = context.memory().openAccount("a batch of an event log", _ -> {});
+        var isCancelled = new AtomicBoolean();
+        pollMemory(account, Math.min(sizeBytes, context.config().memoryBudgetBytes()), isCancelled, onGranted);
+        return () -> {
+            isCancelled.set(true);
+            account.close();
+        };
+    }
+
+    private void pollMemory(LoadMemory.Account account, long sizeBytes, AtomicBoolean isCancelled, Runnable onGranted) {
+        if (isCancelled.get()) {
+            return;
+        }
+        if (account.tryAddBytes(sizeBytes)) {
+            onGranted.run();
+        } else {
+            context.scheduler()
+                    .schedule(
+                            context.config().stallTimeout(),
+                            () -> pollMemory(account, sizeBytes, isCancelled, onGranted));
+        }
     }
 
     /// Runs `task` on a worker, with the scratch memory that pipelines use.
     public <T> CompletableFuture<T> submitTask(Function<TaskWorkspace, T> task) {
-        return context.workspaces().submitTask(WorkClass.LOAD, task);
+        return context.tasks().submitTask(/* isBacklog= */ false, task);
     }
 
     public long getUsedMemoryBytes() {
-        return context.memoryBudget().getUsedBytes();
+        return pool.getUsedBytes();
     }
 }

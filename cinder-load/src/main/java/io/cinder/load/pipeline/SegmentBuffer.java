@@ -2,8 +2,9 @@ package io.cinder.load.pipeline;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.load.admission.LoadAdmission;
+import io.cinder.load.admission.LoadMemory;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +30,8 @@ final class SegmentBuffer {
 
     private final PipelineContext context;
     private final TableSchema schema;
-    private final MemoryBudget.Account account;
+    private final LoadAdmission.Ticket ticket;
+    private final LoadMemory.Account account;
     private final SegmentSink sink;
     private final Runnable onWritten;
     private final Consumer<CinderException> onFailure;
@@ -38,31 +40,28 @@ final class SegmentBuffer {
     private CompletableFuture<?> sinkCalls = CompletableFuture.allOf();
     private long bufferedBytes;
     private long bufferedRowCount;
-    private long writingBytes;
+
     private int runningWriteCount;
 
     SegmentBuffer(
             PipelineContext context,
             TableSchema schema,
-            MemoryBudget.Account account,
+            LoadAdmission.Ticket ticket,
+            LoadMemory.Account account,
             SegmentSink sink,
             Runnable onWritten,
             Consumer<CinderException> onFailure) {
         this.context = context;
         this.schema = schema;
+        this.ticket = ticket;
         this.account = account;
         this.sink = sink;
         this.onWritten = onWritten;
         this.onFailure = onFailure;
     }
 
-    /// Returns the size of the segments that no write has taken yet.
-    long getBufferedBytes() {
-        return bufferedBytes;
-    }
-
-    long getWritingBytes() {
-        return writingBytes;
+    boolean isEmpty() {
+        return segments.isEmpty();
     }
 
     boolean isWriting() {
@@ -71,9 +70,8 @@ final class SegmentBuffer {
 
     boolean isFull() {
         PipelineConfig config = context.config();
-        boolean awaitsMerge =
-                hasTinySegments() && context.memoryBudget().hasSpareCapacity() && bufferedBytes < config.mergeBytes();
-        return bufferedBytes >= config.chunkBytes() && !awaitsMerge;
+        return context.memory().isExhausted()
+                || bufferedBytes >= Math.max(config.chunkBytes(), hasTinySegments() ? config.mergeBytes() : 0);
     }
 
     void addSegments(List<EncodedSegment> newSegments) {
@@ -87,28 +85,45 @@ final class SegmentBuffer {
         account.addBytes(sizeBytes);
     }
 
+    void discardSegments() {
+        account.addBytes(-bufferedBytes);
+        clearBuffer();
+    }
+
     /// The last write is never merged, because the client waits for it.
     void flushSegments(boolean isLast) {
         List<EncodedSegment> flushed = segments;
         long sizeBytes = bufferedBytes;
         CompletableFuture<List<EncodedSegment>> prepared = !isLast && hasTinySegments()
-                ? context.workspaces().submitTask(WorkClass.LOAD, workspace -> mergeSegments(flushed, workspace))
+                ? context.tasks().submitTask(ticket.isBacklog(), workspace -> mergeSegments(flushed, workspace))
                 : CompletableFuture.completedFuture(flushed);
-        segments = new ArrayList<>();
-        bufferedBytes = 0;
-        bufferedRowCount = 0;
-        writingBytes += sizeBytes;
+        clearBuffer();
+        // While memory is free, a large write counts as one chunk, so that it does not stop other flows.
+        long costBytes = Math.clamp(
+                sizeBytes, 1, account.isWithinShare() ? context.config().chunkBytes() : Long.MAX_VALUE);
+        ticket.addBytes(costBytes);
         runningWriteCount++;
-        sinkCalls = prepared.thenAcceptBoth(
-                sinkCalls,
-                (written, _) -> Futures.addCallback(
-                        sink.writeSegments(written, isLast), context.scheduler(), _ -> endWrite(sizeBytes), onFailure));
+        sinkCalls = prepared.thenAcceptBoth(sinkCalls, (written, _) -> {
+            long startNanos = context.scheduler().getNanoTime();
+            Futures.addCallback(
+                    sink.writeSegments(written, isLast),
+                    context.scheduler(),
+                    _ -> endWrite(sizeBytes, costBytes, startNanos),
+                    onFailure);
+        });
         Futures.addCallback(sinkCalls, context.scheduler(), _ -> {}, onFailure);
     }
 
-    private void endWrite(long sizeBytes) {
+    private void clearBuffer() {
+        segments = new ArrayList<>();
+        bufferedBytes = 0;
+        bufferedRowCount = 0;
+    }
+
+    private void endWrite(long sizeBytes, long costBytes, long startNanos) {
         runningWriteCount--;
-        writingBytes -= sizeBytes;
+        ticket.recordWrite(costBytes, context.scheduler().getNanoTime() - startNanos);
+        ticket.addBytes(-costBytes);
         account.addBytes(-sizeBytes);
         onWritten.run();
     }

@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/// Tells which attempts at a label have their whole body and a live loader. It belongs to the event loop.
+/// Tells which attempts at a label make progress on a live loader. It belongs to the event loop.
 ///
 /// Loaders ask each other directly, so the common push, which has no competitor, pays nothing for it.
 final class AttemptTracker {
+    /// An upload that is silent for longer counts as stalled.
+    private static final Duration MAX_UPLOAD_SILENCE = Duration.ofSeconds(1);
+
     private final NodeContext node;
     private final Duration probeTimeout;
     private final Map<TransactionId, InputQueue> localBodies = new HashMap<>();
@@ -25,7 +28,8 @@ final class AttemptTracker {
         this.probeTimeout = probeTimeout;
         node.rpc().registerHandler(ProbeAttempt.class, request -> {
             InputQueue body = localBodies.get(request.transactionId());
-            return CompletableFuture.completedFuture(new ProbeAttempt.Response(body != null && body.isComplete()));
+            return CompletableFuture.completedFuture(new ProbeAttempt.Response(
+                    body != null && body.isComplete(), body != null && body.hasReceivedWithin(MAX_UPLOAD_SILENCE)));
         });
     }
 
@@ -38,8 +42,10 @@ final class AttemptTracker {
     }
 
     /// Returns those of `attempts` whose loaders confirm in time that they have the whole body. It never fails.
-    CompletableFuture<List<Attempt>> findCompleteAttempts(List<Attempt> attempts) {
-        List<Attempt> completeAttempts = new ArrayList<>();
+    ///
+    /// @param includesUploads also returns those that are still receiving it
+    CompletableFuture<List<Attempt>> findActiveAttempts(List<Attempt> attempts, boolean includesUploads) {
+        List<Attempt> activeAttempts = new ArrayList<>();
         List<CompletableFuture<?>> probes = new ArrayList<>();
         for (Attempt attempt : attempts) {
             node.metadata()
@@ -47,11 +53,11 @@ final class AttemptTracker {
                     .ifPresent(loader -> probes.add(node.rpc()
                             .call(loader.address(), new ProbeAttempt(attempt.transactionId()), probeTimeout)
                             .thenAccept(response -> {
-                                if (response.hasWholeBody()) {
-                                    completeAttempts.add(attempt);
+                                if (response.hasWholeBody() || (includesUploads && response.isReceiving())) {
+                                    activeAttempts.add(attempt);
                                 }
                             })));
         }
-        return Futures.allOf(probes).handle((_, _) -> completeAttempts);
+        return Futures.allOf(probes).handle((_, _) -> activeAttempts);
     }
 }

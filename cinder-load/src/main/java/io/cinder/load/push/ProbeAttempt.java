@@ -8,5 +8,6 @@ import io.cinder.protocol.rpc.Request;
 @TypeId(400)
 record ProbeAttempt(TransactionId transactionId) implements Request<ProbeAttempt.Response> {
     /// @param hasWholeBody the attempt is running, and will end without its client
-    record Response(boolean hasWholeBody) {}
+    /// @param isReceiving its upload makes progress; always false from release 0.1.0
+    record Response(boolean hasWholeBody, boolean isReceiving) {}
 }

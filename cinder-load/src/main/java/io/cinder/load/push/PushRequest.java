@@ -1,14 +1,20 @@
 package io.cinder.load.push;
 
 import io.cinder.core.id.Label;
+import io.cinder.load.admission.FlowKey;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.protocol.transaction.LoadSource;
+import java.util.OptionalLong;
 
 /// A push, without its body.
 public record PushRequest(
         String databaseName, String tableName, Label label, String userName, PushOptions options, LoadSource source) {
     public PushRequest(String databaseName, String tableName, Label label, String userName, PushOptions options) {
         this(databaseName, tableName, label, userName, options, LoadSource.PUSH);
+    }
+
+    FlowKey toFlowKey(OptionalLong declaredBytes) {
+        return new FlowKey(userName, databaseName, tableName, FlowKey.SizeClass.of(declaredBytes));
     }
 
     TransactionRequest toTransactionRequest() {

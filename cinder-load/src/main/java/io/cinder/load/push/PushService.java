@@ -41,7 +41,7 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        return runPush(request, () -> new PushAttempt(loader, attemptTracker, request, body).start());
+        return runPush(request, () -> new OnePhasePush(loader, attemptTracker, request, body).start());
     }
 
     /// Like [#startPush], but leaves its transaction prepared.

@@ -10,20 +10,26 @@ import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.load.SimulatedUpload;
 import io.cinder.load.TestRows;
+import io.cinder.load.admission.FlowKey;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadPipelineTest {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int BUDGET_BYTES = 4 << 20;
+    private static final FlowKey FLOW = new FlowKey("root", "test", "events", FlowKey.SizeClass.UNKNOWN);
     private static final Map<String, String> GZIP = Map.of("compress_type", "gzip");
 
     private final Simulation simulation = new Simulation(7);
@@ -44,7 +51,7 @@ class LoadPipelineTest {
     /// A pipeline whose sink keeps its segments.
     private final class Load {
         final SimulatedUpload upload;
-        final RowTally tally;
+        final RowCounters counters;
         final List<EncodedSegment> segments = new ArrayList<>();
         final List<Boolean> lastFlags = new ArrayList<>();
         final CompletableFuture<InputSummary> result;
@@ -55,10 +62,10 @@ class LoadPipelineTest {
 
         Load(byte[] body, Map<String, String> options, double maxFilterRatio) {
             upload = new SimulatedUpload(simulation, process.getEnvironment().scheduler(), body);
-            tally = new RowTally(maxFilterRatio);
+            counters = new RowCounters(maxFilterRatio);
             LoadPipeline pipeline =
-                    pipelines.createPipeline(upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
-            result = pipeline.start(() -> pipeline.startParsing(table, Instant.EPOCH, tally, (written, isLast) -> {
+                    pipelines.createPipeline(FLOW, upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
+            result = pipeline.start(() -> pipeline.startParsing(table, Instant.EPOCH, counters, (written, isLast) -> {
                 segments.addAll(written);
                 lastFlags.add(isLast);
                 return sinkReadiness;
@@ -83,7 +90,7 @@ class LoadPipelineTest {
     @AfterEach
     void checkThatAllMemoryIsReleased() {
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(pipelines.getUsedMemoryBytes()).isZero();
+        process.getEnvironment().memory().checkNoLeaks();
         assertThat(loads).allMatch(load -> load.upload.getUnreleasedFragmentCount() == 0);
     }
 
@@ -134,7 +141,7 @@ class LoadPipelineTest {
 
         var upload = new SimulatedUpload(simulation, process.getEnvironment().scheduler(), body);
         LoadPipeline hashOnly =
-                pipelines.createPipeline(upload.getQueue(), InputOptions.parse(Map.of(), InputDialect.NATIVE));
+                pipelines.createPipeline(FLOW, upload.getQueue(), InputOptions.parse(Map.of(), InputDialect.NATIVE));
         assertThat(simulation.await(hashOnly.start(hashOnly::skipParsing))).isEqualTo(expected);
         assertThat(simulation.await(new Load(body, Map.of("trim_space", "true"), 0).result))
                 .isNotEqualTo(expected);
@@ -157,7 +164,7 @@ class LoadPipelineTest {
         byte[] body = ("invalid,2027-01-01,a\n".repeat(5_000) + TestRows.formatCsv(15_000)).getBytes(UTF_8);
         var tolerant = new Load(body, Map.of(), 0.25);
         tolerant.assertLoadsAllRows(15_000);
-        assertThat(tolerant.tally.getCounters(0).rejectedRowCount()).isEqualTo(5_000);
+        assertThat(tolerant.counters.getCounters(0).rejectedRowCount()).isEqualTo(5_000);
         assertThat(new Load(body, Map.of(), 0.249).awaitFailure().getCode()).isEqualTo(ErrorCode.INVALID_ROW);
     }
 
@@ -202,6 +209,7 @@ class LoadPipelineTest {
         byte[] body = TestRows.createCsv(100);
         do {
             new Load(body).upload.stallAt(10);
+            simulation.runFor(Duration.ofMillis(30));
         } while (!loads.getLast().result.isDone());
         assertThat(loads.getLast().awaitFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
         simulation.runFor(Duration.ofSeconds(2));
@@ -213,11 +221,11 @@ class LoadPipelineTest {
     }
 
     @Test
-    void refusesNewLoadAndFinishesStartedOnesWhenMemoryStaysFull() {
+    void refusesNewLoadAndFinishesStartedOnesWhenSinkStaysBlocked() {
         sinkReadiness = new CompletableFuture<>();
         byte[] body = TestRows.createCsv(20_000);
         byte[] compressed = TestRows.compressBytes(body);
-        List<Load> started = IntStream.range(0, 22)
+        List<Load> offered = IntStream.range(0, 22)
                 .mapToObj(index -> index == 0 ? new Load(compressed, GZIP, 0) : new Load(body))
                 .toList();
         simulation.runFor(Duration.ofSeconds(5));
@@ -227,7 +235,40 @@ class LoadPipelineTest {
         assertThat(refused.awaitFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(refused.upload.getSentBytes()).isZero();
         sinkReadiness.complete(Empty.INSTANCE);
-        started.forEach(load -> load.assertLoadsAllRows(20_000));
+        Map<Boolean, List<Load>> loadsByStart =
+                offered.stream().collect(Collectors.partitioningBy(load -> load.upload.getSentBytes() > 0));
+        assertThat(loadsByStart.get(true))
+                .contains(offered.getFirst())
+                .hasSizeGreaterThan(1)
+                .allSatisfy(load -> load.assertLoadsAllRows(20_000));
+        assertThat(loadsByStart.get(false)).allMatch(load -> load.awaitFailure().getCode() == ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void chargesDecompressorsAndLoadsManySmallCompressedBodiesInTurn() throws IOException {
+        pipelines = new PipelineFactory(
+                process.getEnvironment(), PipelineConfig.forMachine(512 << 20, 8), new PrometheusRegistry());
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new LZ4FrameOutputStream(compressed)) {
+            output.write(TestRows.createCsv(100));
+        }
+        sinkReadiness = new CompletableFuture<>();
+        simulation.schedule(Duration.ofSeconds(1), () -> sinkReadiness.complete(Empty.INSTANCE));
+        for (int index = 0; index < 128; index++) {
+            new Load(compressed.toByteArray(), Map.of("compress_type", "lz4"), 0);
+        }
+
+        assertThat(measurePeakMemory()).isBetween(8L << 20, 64L << 20);
+        loads.forEach(load -> load.assertLoadsAllRows(100));
+    }
+
+    private long measurePeakMemory() {
+        var usedBytes = new LongSummaryStatistics();
+        simulation.runUntil(() -> {
+            usedBytes.accept(pipelines.getUsedMemoryBytes());
+            return loads.stream().allMatch(load -> load.result.isDone());
+        });
+        return usedBytes.getMax();
     }
 
     private PipelineFactory createFactory(int chunkBytes, long maxInputBytes) {

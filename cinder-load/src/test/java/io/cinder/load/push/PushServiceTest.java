@@ -80,7 +80,7 @@ class PushServiceTest {
     @AfterEach
     void checkThatNothingRemainsOpen() {
         simulation.runUntil(coordinator.openTransactions::isEmpty);
-        assertThat(loaders).allMatch(loader -> loader.pipelines().getUsedMemoryBytes() == 0);
+        loaders.forEach(loader -> loader.node().environment().memory().checkNoLeaks());
     }
 
     @Test

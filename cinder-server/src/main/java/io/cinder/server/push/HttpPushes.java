@@ -31,6 +31,9 @@ public final class HttpPushes {
     /// These are no options, and differ between the requests of one client or are secret.
     private static final List<String> UNCACHED_HEADERS = List.of("label", "content-length", "authorization");
 
+    /// Such a body is read before its admission, which saves two thread switches. A larger one waits in its socket.
+    private static final int MAX_PREFETCHED_BODY_BYTES = 64 << 10;
+
     private record OptionsKey(Map<String, String> headers, InputDialect dialect) {}
 
     private final Cache<OptionsKey, PushOptions> cachedOptions =
@@ -99,7 +102,8 @@ public final class HttpPushes {
             BiConsumer<PushOutcome, Map<String, Object>> responder) {
         var body = new RequestBody(exchange, pushes);
         // A client that waits for `100 Continue` gets it on admission, so a refusal saves it the upload.
-        if (exchange.findHeader("expect").isEmpty()) {
+        if (exchange.findHeader("expect").isEmpty()
+                && exchange.getContentLength().orElse(Long.MAX_VALUE) <= MAX_PREFETCHED_BODY_BYTES) {
             body.resumeReading();
         }
         var _ = push.apply(body.getQueue()).thenAccept(report -> {

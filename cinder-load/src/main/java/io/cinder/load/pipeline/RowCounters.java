@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// Counts the rows of one input, in input order, and applies its tolerance for invalid rows. Not thread-safe.
-public final class RowTally {
+public final class RowCounters {
     /// Enough to show each kind of mistake in an input, in about 20 KB.
     private static final int MAX_REPORTED_ROW_COUNT = 100;
 
@@ -18,7 +18,7 @@ public final class RowTally {
     private long lineCount;
     private LoadCounters counters = LoadCounters.ZERO;
 
-    public RowTally(double maxFilterRatio) {
+    public RowCounters(double maxFilterRatio) {
         this.maxFilterRatio = maxFilterRatio;
     }
 

@@ -1,0 +1,60 @@
+package io.cinder.load.admission;
+
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/// The waiting requests and the congestion window of the loads with one [FlowKey]. It belongs to the event loop.
+final class Flow {
+    /// A queue whose oldest load has waited longer is served newest first: that load's client has the most time left,
+    /// and an unread socket does not show whether an older one's has gone.
+    private static final long MAX_FIFO_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /// Far above the time of an fsync, and far below the timeout of a write.
+    private static final long MIN_CONGESTED_WRITE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    record Request(LoadAdmission.Ticket ticket, long sizeBytes, long startNanos, Runnable onGranted) {}
+
+    final FlowKey key;
+
+    /// Both by the sequence number of the ticket.
+    final NavigableMap<Long, Request> admittedRequests = new TreeMap<>();
+
+    final NavigableMap<Long, Request> newRequests = new TreeMap<>();
+    int ticketCount;
+    long usedBytes;
+    private long windowBytes;
+
+    Flow(FlowKey key, long initialWindowBytes) {
+        this.key = key;
+        this.windowBytes = initialWindowBytes;
+    }
+
+    long getWindowBytes() {
+        return windowBytes;
+    }
+
+    boolean hasRequests() {
+        return !admittedRequests.isEmpty() || !newRequests.isEmpty();
+    }
+
+    /// Admitted loads come first, oldest first, so that work is concentrated on few loads, which then finish.
+    Request getNextRequest(long nowNanos) {
+        if (!admittedRequests.isEmpty()) {
+            return admittedRequests.firstEntry().getValue();
+        }
+        Request oldest = newRequests.firstEntry().getValue();
+        return nowNanos - oldest.startNanos() <= MAX_FIFO_WAIT_NANOS
+                ? oldest
+                : newRequests.lastEntry().getValue();
+    }
+
+    /// Doubles the window in each round trip, or halves it while writes queue on replicas. That bounds the queue of a
+    /// replica that many loaders share.
+    void recordWrite(long sizeBytes, long durationNanos, long maxWindowBytes) {
+
+        boolean isCongested = durationNanos > MIN_CONGESTED_WRITE_NANOS;
+        windowBytes =
+                Math.clamp(isCongested ? windowBytes - sizeBytes / 2 : windowBytes + sizeBytes, 1, maxWindowBytes);
+    }
+}

@@ -1,0 +1,28 @@
+package io.cinder.load.admission;
+
+import java.util.OptionalLong;
+
+/// Identifies the loads that queue behind each other. Loads with different keys share the node fairly.
+public record FlowKey(String userName, String databaseName, String tableName, SizeClass sizeClass) {
+    public enum SizeClass {
+        SMALL,
+        MEDIUM,
+        LARGE,
+        UNKNOWN;
+
+        /// Includes a batch that ends with the first row beyond 1 MiB.
+        private static final long MAX_SMALL_BYTES = 1_100_000;
+
+        private static final long MAX_MEDIUM_BYTES = 8 * MAX_SMALL_BYTES;
+
+        public static SizeClass of(OptionalLong declaredBytes) {
+            if (declaredBytes.isEmpty()) {
+                return UNKNOWN;
+            }
+            if (declaredBytes.getAsLong() <= MAX_SMALL_BYTES) {
+                return SMALL;
+            }
+            return declaredBytes.getAsLong() <= MAX_MEDIUM_BYTES ? MEDIUM : LARGE;
+        }
+    }
+}
