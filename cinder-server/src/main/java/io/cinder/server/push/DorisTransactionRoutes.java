@@ -3,6 +3,7 @@ package io.cinder.server.push;
 import com.google.common.collect.ImmutableMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.server.http.HttpExchange;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/// Serves `_stream_load_2pc`, the second phase of a Stream Load with `two_phase_commit: true`. Thread-safe.
+/// Serves `_stream_load_2pc`, the second phase of a two-phase Stream Load, and `get_load_state`. Thread-safe.
 ///
 /// The Doris connectors read each response as a map of strings, and match its message with regular expressions.
 public final class DorisTransactionRoutes {
@@ -23,10 +24,19 @@ public final class DorisTransactionRoutes {
     }
 
     public void registerRoutes(Router router) {
+        router.addRoute(HttpMethod.GET, "/api/{database}/get_load_state", this::sendLabelState);
         for (String pattern : List.of("/api/{database}/_stream_load_2pc", "/api/{database}/{table}/_stream_load_2pc")) {
             router.addRoute(HttpMethod.PUT, pattern, this::runOperation)
                     .setErrorHandler(DorisTransactionRoutes::sendError);
         }
+    }
+
+    private void sendLabelState(HttpExchange exchange) {
+        Label label = Label.parse(exchange.findQueryParameter("label")
+                .orElseThrow(() ->
+                        new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
+        LabelState state = gateway.readLabelState(exchange.getAccount(), exchange.getPathParameter("database"), label);
+        exchange.sendJson(200, PushResponses.formatLabelState(state));
     }
 
     private void runOperation(HttpExchange exchange) {

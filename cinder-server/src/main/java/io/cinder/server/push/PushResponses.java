@@ -81,10 +81,10 @@ final class PushResponses {
                     case PREPARE -> "RUNNING";
                     case PREPARED, ABORTED, UNKNOWN -> getDorisName(state);
                 });
-        // The Doris Flink connector parses this sentence.
+        // The Doris connectors of Flink and SeaTunnel parse this sentence, the latter with its prefix.
         fields.put(
                 "Message",
-                "Label [%s] has already been used, relate to txn [%s], status [%s]."
+                "errCode = 2, detailMessage = Label [%s] has already been used, relate to txn [%s], status [%s]."
                         .formatted(label, holderId, getDorisName(state)));
     }
 

@@ -2,7 +2,6 @@ package io.cinder.server.push;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
@@ -15,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
-/// Serves the native push, `_stream_load` and `get_load_state`. Thread-safe.
+/// Serves the native push and `_stream_load`. Thread-safe.
 public final class PushRoutes {
     private static final int HTTP_OK = 200;
     private static final String TWO_PHASE_HEADER = "two_phase_commit";
@@ -29,13 +28,6 @@ public final class PushRoutes {
     public void registerRoutes(Router router) {
         registerPushRoute(router, "/api/{database}/{table}/loads/{label}", InputDialect.NATIVE);
         registerPushRoute(router, "/api/{database}/{table}/_stream_load", InputDialect.STREAM_LOAD);
-        router.addRoute(HttpMethod.GET, "/api/{database}/get_load_state", this::sendLabelState);
-    }
-
-    private static Label getLabelParameter(HttpExchange exchange) {
-        return Label.parse(exchange.findQueryParameter("label")
-                .orElseThrow(() ->
-                        new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
     }
 
     private void registerPushRoute(Router router, String pattern, InputDialect dialect) {
@@ -96,13 +88,5 @@ public final class PushRoutes {
             case PushOutcome.LabelInUse inUse -> HttpErrors.getStatus(inUse.getErrorCode());
             case PushOutcome.Loaded _, PushOutcome.Duplicate _, PushOutcome.Pending _ -> HTTP_OK;
         };
-    }
-
-    private void sendLabelState(HttpExchange exchange) {
-        String databaseName = exchange.getPathParameter("database");
-        exchange.getAccount().checkAnyPrivilege(databaseName);
-        exchange.sendJson(
-                HTTP_OK,
-                PushResponses.formatLabelState(pushes.readLabelState(databaseName, getLabelParameter(exchange))));
     }
 }

@@ -211,7 +211,7 @@ class PushEndpointTest {
                                         200),
                                 "Message")
                         .getFirst())
-                .startsWith("Label [%s] has already been used, relate to txn [%s]"
+                .startsWith("errCode = 2, detailMessage = Label [%s] has already been used, relate to txn [%s]"
                         .formatted(loaded.get("Label").asText(), loaded.get("TxnId")));
         sendFailingPush(request.withHeader("column_separator", "|"), 200, "INVALID_ROW");
         sendFailingPush(request.withHeader("label", "two words"), 200, "INVALID_ARGUMENT");

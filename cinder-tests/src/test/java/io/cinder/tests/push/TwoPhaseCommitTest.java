@@ -10,8 +10,10 @@ import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -77,7 +79,8 @@ class TwoPhaseCommitTest {
         assertThat(duplicate.get("ExistingJobStatus").asText()).isEqualTo("PRECOMMITTED");
         assertThat(duplicate.get("TwoPhaseCommit").textValue()).isEqualTo("true");
         assertThat(duplicate.get("Message").asText())
-                .startsWith("Label [batch-1] has already been used, relate to txn [" + id + "]");
+                .startsWith("errCode = 2, detailMessage = Label [batch-1] has already been used, relate to txn [" + id
+                        + "]");
         assertThat(cluster.sendRequest(2, Batches.createPush(client.database(), 1))
                         .body())
                 .contains("LABEL_IN_USE");
@@ -146,6 +149,79 @@ class TwoPhaseCommitTest {
     }
 
     @Test
+    void abortsTransactionOnIdenticalLoadWithoutSequenceNumber() {
+        client.sendStep(0, "begin", "a");
+        client.loadBatch(1, "a", 1);
+        client.loadBatch(2, "a", 2);
+
+        assertThat(client.loadBatch(3, "a", 1)).isEqualTo("FAILED");
+
+        assertThat(client.getLabelState("a")).isEqualTo("ABORTED");
+    }
+
+    @Test
+    void addsEachNumberedLoadOnce() {
+        client.sendStep(0, "begin", "a");
+
+        assertThat(List.of(
+                        sendNumberedLoad(0, 1), sendNumberedLoad(0, 1), sendNumberedLoad(1, 1), sendNumberedLoad(0, 1)))
+                .containsOnly("OK");
+        assertThat(List.of(sendNumberedLoad(1, 2), sendNumberedLoad(3, 2))).containsOnly("FAILED");
+
+        assertThat(client.sendStep(0, "commit", "a")).isEqualTo("OK");
+        assertThat(cluster.queryRows(client.database(), "SELECT COUNT(*) FROM items"))
+                .containsExactly("2");
+    }
+
+    private String sendNumberedLoad(int sequenceNumber, int batchId) {
+        RawRequest load = client.createStep("load", "a", Batches.formatRows(batchId, 1));
+        return client.sendRequest(sequenceNumber, load.withHeader("sequence_number", Integer.toString(sequenceNumber)))
+                .get("Status")
+                .asText();
+    }
+
+    @Test
+    void refusesStepsThatNameAnotherTableOrLabel() {
+        cluster.getClient().executeStatement(client.database(), Batches.CREATE_TABLE.replace("items", "other"));
+        String id = Long.toString(client.precommitBatch(0, 1));
+        String otherTable = "/api/" + client.database() + "/other/";
+        List<RawRequest> requests = new ArrayList<>();
+        for (String step : List.of("load", "prepare", "commit", "rollback")) {
+            requests.add(client.createStep(step, "batch-1", "").withHeader("table", "other"));
+            requests.add(client.createStep(step, "batch-2", "").withHeader("txn_id", id));
+        }
+        for (String operation : List.of("commit", "abort")) {
+            RawRequest request = client.createSecondPhase(operation, Long.parseLong(id));
+            requests.add(request.withHeader("label", "batch-2"));
+            requests.add(new RawRequest("PUT", otherTable + "_stream_load_2pc", request.headers(), request.body()));
+        }
+        requests.add(new RawRequest("POST", otherTable + "_cancel?label=batch-1", Map.of(), UTF_8.encode("")));
+
+        for (RawRequest request : requests) {
+            assertThat(client.sendRequest(1, request).toString())
+                    .as(request.toString())
+                    .contains("had no effect");
+        }
+        assertThat(client.getLabelState("batch-1")).isEqualTo("PREPARED");
+    }
+
+    @Test
+    void refusesCommitOfOnePhaseLoadOrForeignId() {
+        client.sendSecondPhase(0, "abort", client.precommitBatch(0, 1));
+        long pushId = cluster.sendRequest(0, Batches.createPush(client.database(), "items", "batch-1", ""))
+                .parseJson()
+                .get("TxnId")
+                .asLong();
+
+        assertThat(client.sendStep(1, "commit", "batch-1")).isEqualTo("FAILED");
+        assertThat(client.sendSecondPhase(1, "commit", pushId))
+                .startsWith("Fail")
+                .contains("not a two-phase");
+        assertThat(client.sendSecondPhase(1, "commit", 1)).isEqualTo("Fail: transaction [1] not found");
+        assertThat(pushId).isGreaterThan(1L << 40);
+    }
+
+    @Test
     void abortsWholeTransactionWhenOneLoadFails() {
         client.sendStep(0, "begin", "a");
         client.loadBatch(1, "a", 1);
@@ -200,6 +276,30 @@ class TwoPhaseCommitTest {
                     client.createStep("commit", "a", "").withHeader("table", "other"))) {
                 assertThat(userClient.sendRequest(request, TestCluster.TIMEOUT).body())
                         .contains("ACCESS_DENIED");
+            }
+            assertThat(userClient
+                            .sendRequest(
+                                    RawRequest.ofGet("/api/" + client.database() + "/get_load_state?label=batch-1"),
+                                    TestCluster.TIMEOUT)
+                            .body())
+                    .contains("UNKNOWN");
+            String committedId = cluster.sendRequest(0, Batches.createPush(client.database(), 2))
+                    .parseJson()
+                    .get("TxnId")
+                    .asText();
+            for (String label : List.of("batch-1", "batch-2")) {
+                RawRequest push = Batches.createPush(client.database(), "other", label, "");
+                for (RawRequest request : List.of(
+                        push,
+                        push.withHeader("two_phase_commit", "true"),
+                        client.createStep("begin", label, "").withHeader("table", "other"),
+                        client.createSecondPhase("commit", label))) {
+                    assertThat(userClient
+                                    .sendRequest(request, TestCluster.TIMEOUT)
+                                    .body())
+                            .containsAnyOf("LABEL_IN_USE", "LABEL_CONFLICT", "ACCESS_DENIED")
+                            .doesNotContain(Long.toString(id), committedId, "rowCount", "items");
+                }
             }
             RawRequest misdirectedLoad = client.createStep("load", "a", "").withHeader("table", "other");
             assertThat(userClient
