@@ -198,7 +198,7 @@ class TwoPhaseCommitTest {
         requests.add(new RawRequest("POST", otherTable + "_cancel?label=batch-1", Map.of(), UTF_8.encode("")));
 
         for (RawRequest request : requests) {
-            assertThat(client.sendRequest(1, request).toString())
+            assertThat(cluster.sendRequest(1, request).body())
                     .as(request.toString())
                     .contains("had no effect");
         }
