@@ -34,3 +34,12 @@ each includes JIT compilation.
 | TLS with the JDK provider | 2.69, 1.25, 1.35, 1.23, 1.17 |
 
 So TLS adds about 0.9 CPU-seconds per GB of input. Not tried: Netty's BoringSSL provider, and TLS in the main benchmark.
+
+## Limiting wrong passwords
+
+0.1.0 answered 300 wrong MySQL passwords in 0.6 s. Three designs were rejected without a trial. A lockout per user lets
+anyone stop all gateways. A refusal per user and address stops the other clients behind that address. A delay of wrong
+answers alone limits nothing, because a guesser need not wait for them.
+
+So wrong passwords delay all answers to their user and address equally. On a fake clock, 300 sequential guesses take
+144.5 s, and a right password from the same address waits at most 0.5 s (`LoginLimiterTest`).

@@ -110,3 +110,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} had an I/O error or a checksum failure."
           runbook: docs/runbook.md#a-disk-fails-or-is-replaced
+
+      - alert: CinderOldPreparedTransaction
+        expr: time() - min(cinder_coordinator_oldest_prepared_begin_time_seconds > 0) > 6 * 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: "A prepared transaction began {{ $value | humanizeDuration }} ago."
+          runbook: docs/runbook.md#a-transaction-stays-prepared
+
+      - alert: CinderLoginFailures
+        expr: sum(rate(cinder_login_failures_total[5m])) > 0.1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value | humanize }} logins fail each second."
+          runbook: docs/runbook.md#logins-fail
