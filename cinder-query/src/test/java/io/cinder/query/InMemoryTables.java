@@ -89,7 +89,16 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
         tables.put(definition.name(), new TableSnapshot(descriptor, 1, 1, new TreeMap<>()));
     }
 
-    TableSchema getSchema(String tableName) {
+    /// Makes later loads write all buckets to one tablet, as finalizing an upgrade does.
+void shareTablets() {
+tables.replaceAll((_, table) -> {
+table.partitions().replaceAll((_, partition) -> new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), true));
+var descriptor = new TableDescriptor(table.descriptor().id(), DATABASE.id(), table.descriptor().definition().shareTablets());
+return new TableSnapshot(descriptor, 1, 1, table.partitions());
+});
+}
+
+TableSchema getSchema(String tableName) {
         return tables.get(tableName).descriptor().getSchema();
     }
 
@@ -101,12 +110,13 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
         for (EncodedSegment encoded : new BatchEncoder().encodeBatch(schema, batch)) {
             PartitionSnapshot partition = tables.get(tableName)
                     .partitions()
-                    .computeIfAbsent(encoded.partitionKey(), key -> createPartition(key, schema.bucketCount()));
-            long version = ++partition.tabletVersions()[encoded.bucketIndex()];
+                    .computeIfAbsent(encoded.partitionKey(), key -> createPartition(key, schema));
+            int tabletIndex = schema.hasSharedTablets() ? Math.floorMod(lastTransactionId, schema.bucketCount()) : encoded.bucketIndex();
+long version = ++partition.tabletVersions()[tabletIndex];
             segments.get(partition
                             .descriptor()
                             .tablets()
-                            .get(encoded.bucketIndex())
+                            .get(tabletIndex)
                             .id())
                     .add(Segment.open(new CorruptibleSource(SegmentSource.of(encoded.bytes())))
                             .bindVersion(version, transactionId));
@@ -119,7 +129,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
         NavigableMap<Long, PartitionSnapshot> partitions = tables.get(tableName).partitions();
         Map<Long, PartitionSnapshot> visible = new TreeMap<>(partitions);
         visible.replaceAll((_, partition) -> new PartitionSnapshot(
-                partition.descriptor(), partition.tabletVersions().clone()));
+                partition.descriptor(), partition.tabletVersions().clone(), partition.hasSharedTablets()));
         loadRows(tableName, rows);
         partitions.clear();
         partitions.putAll(visible);
@@ -151,7 +161,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                 .toList();
     }
 
-    private PartitionSnapshot createPartition(long key, int bucketCount) {
+    private PartitionSnapshot createPartition(long key, TableSchema schema) {
+int bucketCount = schema.bucketCount();
         List<TabletDescriptor> tablets = new ArrayList<>();
         for (int bucket = 0; bucket < bucketCount; bucket++) {
             var tabletId = new TabletId(segments.size());
@@ -164,7 +175,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                     List.of()));
         }
         return new PartitionSnapshot(
-                new PartitionDescriptor(new PartitionId(segments.size()), key, tablets), new long[bucketCount]);
+                new PartitionDescriptor(new PartitionId(segments.size()), key, tablets), new long[bucketCount], schema.hasSharedTablets());
     }
 
     /// Flips a bit in the next range that any node reads from a load segment.

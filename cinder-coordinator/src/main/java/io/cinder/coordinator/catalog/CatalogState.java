@@ -28,6 +28,10 @@ public final class CatalogState {
     private final StoredMap<TableState.Stored> storedTables;
     private final StoredCounter objectIds;
     private final StoredCounter version;
+
+/// The log index at which an upgrade shared the tablets of existing tables, or 0.
+private final StoredCounter sharingIndex;
+
     private final Map<DatabaseId, DatabaseDescriptor> databases = new LinkedHashMap<>();
 
     /// In the order of their IDs, dropped ones included.
@@ -41,7 +45,8 @@ public final class CatalogState {
         storedTables = store.openMap(RecordType.TABLE, TableState.Stored.class);
         objectIds = store.openCounter("catalogObjectId");
         version = store.openCounter("catalogVersion");
-        storedDatabases.forEachValue(database -> databases.put(database.id(), database));
+        sharingIndex = store.openCounter("tabletSharingIndex");
+storedDatabases.forEachValue(database -> databases.put(database.id(), database));
         storedTables.forEachValue(table -> tables.put(table.descriptor().id(), new TableState(table)));
     }
 
@@ -110,7 +115,18 @@ public final class CatalogState {
         advanceVersion();
     }
 
-    void markTableDropped(TableState table) {
+    /// Lets loads write rows of any bucket to each tablet of the existing tables.
+public void shareTablets() {
+sharingIndex.advanceTo(store.getLogIndex());
+streamTables().forEach(table -> replaceDefinition(table, table.getDescriptor().definition().shareTablets()));
+}
+
+/// Returns false if each tablet of `partition` holds only its own bucket, as in one without a load since the upgrade.
+boolean hasSharedTablets(PartitionState partition) {
+return partition.getTable().getDescriptor().getSchema().hasSharedTablets() && partition.getLastCommitIndex() >= sharingIndex.getValue();
+}
+
+void markTableDropped(TableState table) {
         updateTable(table, table.getStored().markDropped());
         advanceVersion();
     }

@@ -52,7 +52,7 @@ public final class SnapshotReader {
                 .toList();
     }
 
-    private static ReadSnapshot.TableDelta createDelta(TableState table, long knownIndex) {
+    private ReadSnapshot.TableDelta createDelta(TableState table, long knownIndex) {
         List<PartitionId> remainingIds = table.getStored().lastRemovalIndex() > knownIndex
                 ? table.copyPartitions().stream().map(PartitionState::getId).toList()
                 : null;
@@ -60,7 +60,7 @@ public final class SnapshotReader {
                 .map(partition -> new ReadSnapshot.PartitionDelta(
                         partition.getKey(),
                         partition.getStored().layoutIndex() > knownIndex ? partition.toDescriptor() : null,
-                        partition.copyTabletVersions()))
+                        partition.copyTabletVersions(), catalog.hasSharedTablets(partition)))
                 .toList();
         return new ReadSnapshot.TableDelta(table.getId(), table.getLayoutVersion(), remainingIds, changes);
     }

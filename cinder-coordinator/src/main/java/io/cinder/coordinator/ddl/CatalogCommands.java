@@ -1,5 +1,6 @@
 package io.cinder.coordinator.ddl;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -88,7 +89,7 @@ public final class CatalogCommands {
 
     private void createTable(CreateTable command) {
         DatabaseId databaseId = getDatabaseId(command.databaseName());
-        TableDefinition definition = command.definition();
+        TableDefinition definition = selectLayout(command.definition());
         if (findTable(command.databaseName(), definition.name()).isPresent()) {
             if (command.ifNotExists()) {
                 return;
@@ -105,7 +106,12 @@ public final class CatalogCommands {
         }
     }
 
-    private void dropTable(DropTable command) {
+    private TableDefinition selectLayout(TableDefinition requested) {
+int featureLevel = catalog.getCatalog().featureLevel();
+return featureLevel >= FeatureLevel.LEVEL_2 ? requested.shareTablets() : requested;
+}
+
+private void dropTable(DropTable command) {
         if (!command.ifExists()
                 || findTable(command.databaseName(), command.tableName()).isPresent()) {
             TableState table = getTable(command.databaseName(), command.tableName());

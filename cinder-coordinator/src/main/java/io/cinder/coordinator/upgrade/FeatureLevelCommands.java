@@ -45,7 +45,8 @@ public final class FeatureLevelCommands {
                     ErrorCode.OUTCOME_UNKNOWN, "A node changed while the upgrade was being finalized");
         }
         store.setFeatureLevel(command.featureLevel());
-        // Nodes learn the level with the catalog.
+        catalog.shareTablets();
+// Nodes learn the level with the catalog.
         catalog.advanceVersion();
     }
 }

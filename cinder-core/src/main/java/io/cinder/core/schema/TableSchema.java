@@ -9,21 +9,33 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param version increases with each schema change
 /// @param sortColumnIds rows sort ascending by these columns, NULL first
-/// @param hashColumnIds the columns that select a row's bucket
+/// @param hashColumnIds the columns that select a row's bucket; none for `DISTRIBUTED BY RANDOM`
+/// @param bucketCount also the number of tablets of a partition
+/// @param hasSharedTablets whether a load may write rows of all buckets to any tablet, whose segments then index the
+///     hash columns. Otherwise each bucket has its own tablet.
 public record TableSchema(
         int version,
         List<Column> columns,
         List<Integer> sortColumnIds,
         List<Integer> hashColumnIds,
         int bucketCount,
-        @Nullable Partitioning partitioning) {
+        @Nullable Partitioning partitioning, boolean hasSharedTablets) {
     public TableSchema {
         columns = List.copyOf(columns);
         sortColumnIds = List.copyOf(sortColumnIds);
         hashColumnIds = List.copyOf(hashColumnIds);
     }
 
-    public int getColumnIndex(int columnId) {
+    /// Creates a schema in which each bucket has its own tablet.
+public TableSchema(int version, List<Column> columns, List<Integer> sortColumnIds, List<Integer> hashColumnIds, int bucketCount, @Nullable Partitioning partitioning) {
+this(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, false);
+}
+
+public TableSchema withSharedTablets(boolean isShared) {
+return new TableSchema(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, isShared);
+}
+
+public int getColumnIndex(int columnId) {
         for (int index = 0; index < columns.size(); index++) {
             if (columns.get(index).id() == columnId) {
                 return index;
@@ -58,12 +70,12 @@ public record TableSchema(
 
     /// Returns the same columns under a later version, which leaves `count` column IDs unused.
     public TableSchema skipVersions(int count) {
-        return new TableSchema(version + count, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning);
+        return new TableSchema(version + count, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, hasSharedTablets);
     }
 
     private TableSchema createNextVersion(Stream<Column> newColumns) {
         return new TableSchema(
-                version + 1, newColumns.toList(), sortColumnIds, hashColumnIds, bucketCount, partitioning);
+                version + 1, newColumns.toList(), sortColumnIds, hashColumnIds, bucketCount, partitioning, hasSharedTablets);
     }
 
     public List<DataType> getColumnTypes() {

@@ -1,5 +1,7 @@
 package io.cinder.load.file;
 
+import com.google.common.hash.Hashing;
+import io.cinder.protocol.fileload.FileSplit;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.schema.TableSchema;
@@ -21,10 +23,10 @@ import java.util.TreeSet;
 
 /// Merges the small segments of a split's chunks into pieces. One thread uses it at a time.
 ///
-/// A chunk has only a few rows for each tablet. Merging them here, once, spares every replica a merge pass.
+/// A chunk may have only a few rows for each tablet. Merging them here, once, spares every replica a merge pass.
 final class PieceBuilder {
-    /// A replica prefetches several pieces, each in one message.
-    private static final int MAX_PIECE_BYTES = 2 << 20;
+    /// A replica merges pieces of this size in one pass, so a larger segment needs no merge here.
+private static final int TARGET_PIECE_BYTES = 256 << 10;
 
     private static final int MAX_FAN_IN = 128;
 
@@ -40,7 +42,11 @@ final class PieceBuilder {
     private final Set<Long> partitionKeys = new TreeSet<>();
     private long bufferedBytes;
 
-    PieceBuilder(long attemptId, TableSchema schema, SegmentArena arena) {
+    /// The shared tablet for the buffered segments. It changes with each buffer, so a large split fills several.
+private int sharedTabletIndex;
+
+PieceBuilder(long attemptId, FileSplit split, TableSchema schema, SegmentArena arena) {
+this.sharedTabletIndex = Hashing.murmur3_32_fixed().newHasher().putUnencodedChars(split.files().getFirst().source().uri()).putLong(split.startOffset()).hash().asInt();
         this.attemptId = attemptId;
         this.schema = schema;
         this.arena = arena;
@@ -49,11 +55,13 @@ final class PieceBuilder {
     void addSegments(List<EncodedSegment> segments) {
         if (bufferedBytes == 0) {
             arena.reset();
+sharedTabletIndex = Math.floorMod(sharedTabletIndex + 1, schema.bucketCount());
         }
         for (EncodedSegment segment : segments) {
-            segmentsByBucket
+int tabletIndex = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS ? sharedTabletIndex : segment.bucketIndex();
+segmentsByBucket
                     .computeIfAbsent(
-                            new PieceId(attemptId, segment.partitionKey(), segment.bucketIndex(), 0),
+                            new PieceId(attemptId, segment.partitionKey(), tabletIndex, 0),
                             _ -> new ArrayDeque<>())
                     .add(arena.addSegment(segment.bytes()));
             partitionKeys.add(segment.partitionKey());
@@ -87,7 +95,7 @@ final class PieceBuilder {
     private ByteBuffer mergeSegments(Queue<ByteBuffer> segments, TaskWorkspace workspace) {
         List<ByteBuffer> inputs = new ArrayList<>();
         int inputBytes = 0;
-        while (!segments.isEmpty() && inputs.size() < MAX_FAN_IN && inputBytes < MAX_PIECE_BYTES) {
+        while (!segments.isEmpty() && inputs.size() < MAX_FAN_IN && inputBytes < TARGET_PIECE_BYTES) {
             inputs.add(segments.remove());
             inputBytes += inputs.getLast().remaining();
         }

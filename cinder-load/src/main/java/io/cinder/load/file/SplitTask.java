@@ -61,7 +61,7 @@ final class SplitTask {
         this.task = task;
         this.isCancelled = isCancelled;
         this.reader = new SplitReader(task, source);
-        this.pieces = new PieceBuilder(attemptId, task.table().schema(), arena);
+        this.pieces = new PieceBuilder(attemptId, task.split(), task.table().schema(), arena);
     }
 
     static CompletableFuture<FileTaskResult> run(

@@ -1,5 +1,7 @@
 package io.cinder.load.pipeline;
 
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -54,8 +56,7 @@ public final class RowPathWarmUp {
                     new Column(7, "kind", DataType.STRING, true)),
             List.of(1, 2, 3),
             List.of(0),
-            8,
-            null);
+            8, new Partitioning(4, PartitionUnit.DAY), /* hasSharedTablets= */ true);
 
     private final InputOptions options = InputOptions.parse(Map.of(), InputDialect.NATIVE);
     private final RowEncoder encoder =

@@ -1,5 +1,7 @@
 package io.cinder.load.transaction;
 
+import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.metadata.MetadataClient;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -34,7 +36,8 @@ final class TabletRouter {
     private final TransactionId transactionId;
     private final TableSnapshot table;
     private final TransactionRegistration registration;
-    private final Set<Long> newPartitionKeys = new HashSet<>();
+    private final TabletChooser chooser;
+private final Set<Long> newPartitionKeys = new HashSet<>();
     private final Map<Long, PartitionDescriptor> newPartitions = new HashMap<>();
     private final Map<TabletId, TabletPart> parts = new TreeMap<>();
 
@@ -47,6 +50,8 @@ final class TabletRouter {
         this.transactionId = transactionId;
         this.table = table;
         this.registration = registration;
+MetadataClient metadata = context.node().metadata();
+this.chooser = new TabletChooser(transactionId, metadata.getCachedNodes().size(), nodeId -> metadata.findCachedNode(nodeId).filter(node -> node.state() == NodeState.ALIVE).isPresent());
     }
 
     /// Completes when the partitions of `segments` exist.
@@ -83,9 +88,8 @@ final class TabletRouter {
     List<TabletWrite> routeSegments(List<EncodedSegment> segments, boolean confirmsParts) {
         Map<TabletPart, List<Prepare.PendingSegment>> segmentsByPart = new LinkedHashMap<>();
         for (EncodedSegment segment : segments) {
-            TabletDescriptor tablet = requireNonNull(findPartition(segment.partitionKey()))
-                    .tablets()
-                    .get(segment.bucketIndex());
+            PartitionDescriptor partition = requireNonNull(findPartition(segment.partitionKey()));
+TabletDescriptor tablet = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS ? chooser.chooseTablet(partition) : partition.tablets().get(segment.bucketIndex());
             TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
             segmentsByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(part.addSegment(segment));
         }

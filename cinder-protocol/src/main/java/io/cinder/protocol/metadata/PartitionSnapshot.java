@@ -3,4 +3,5 @@ package io.cinder.protocol.metadata;
 /// A partition at one log index.
 ///
 /// @param tabletVersions indexed by bucket; 0 for a tablet that no load has touched
-public record PartitionSnapshot(PartitionDescriptor descriptor, long[] tabletVersions) {}
+/// @param hasSharedTablets whether a tablet may hold rows of other buckets than its own
+public record PartitionSnapshot(PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets) {}

@@ -24,7 +24,7 @@ final class ScanTablet {
     }
 
     ScanRequest.TabletVersion getVersion() {
-        return new ScanRequest.TabletVersion(target.tabletId(), target.version());
+        return new ScanRequest.TabletVersion(target.tabletId(), target.version(), target.excludesOwnBucket());
     }
 
     /// Ties go to the lowest replica number, so that a repeated query finds its chunks cached.

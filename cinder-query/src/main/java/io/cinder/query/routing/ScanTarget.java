@@ -1,5 +1,6 @@
 package io.cinder.query.routing;
 
+import io.cinder.query.scan.ScanRequest;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import java.util.List;
@@ -7,4 +8,5 @@ import java.util.List;
 /// A tablet to read, at its version in the query's snapshot.
 ///
 /// @param nodeIds the replicas that may answer
-public record ScanTarget(TabletId tabletId, long version, List<NodeId> nodeIds) {}
+/// @param excludesOwnBucket see [ScanRequest.TabletVersion]
+public record ScanTarget(TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {}

@@ -1,5 +1,8 @@
 package io.cinder.query.routing;
 
+import java.util.BitSet;
+import java.util.Arrays;
+import io.cinder.query.plan.HashKeys;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -27,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Prunes partitions and buckets.
 public final class TabletSelector {
-    /// More combinations of hash column values reach nearly every bucket.
-    private static final int MAX_KEY_COUNT = 1024;
+    
 
     private TabletSelector() {}
 
@@ -44,17 +46,17 @@ public final class TabletSelector {
                     "replica=%d does not exist: table '%s' has replicaCount=%d"
                             .formatted(replicaNumber, definition.name(), definition.replicaCount()));
         }
-        int[] buckets = selectBuckets(definition.schema(), scan);
+        long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds()).orElse(null);
         List<ScanTarget> targets = new ArrayList<>();
         for (PartitionSnapshot partition : selectPartitions(table, scan)) {
-            for (int bucket : buckets) {
-                TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
-                List<NodeId> nodeIds = tablet.replicaNodeIds();
-                if (partition.tabletVersions()[bucket] > 0) {
+            int bucketCount = partition.tabletVersions().length;
+BitSet buckets = selectBuckets(hashes, bucketCount);
+for (int bucket = 0; bucket < bucketCount; bucket++) {
+                if (partition.tabletVersions()[bucket] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) { TabletDescriptor tablet = partition.descriptor().tablets().get(bucket); List<NodeId> nodeIds = tablet.replicaNodeIds();
                     targets.add(new ScanTarget(
                             tablet.id(),
                             partition.tabletVersions()[bucket],
-                            replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber))));
+                            replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)), /* excludesOwnBucket= */ !buckets.get(bucket)));
                 }
             }
         }
@@ -65,7 +67,7 @@ public final class TabletSelector {
         Partitioning partitioning = table.descriptor().getSchema().partitioning();
         ColumnRange range = partitioning == null
                 ? null
-                : findRange(scan, partitioning.columnId()).orElse(null);
+                : scan.findRange(partitioning.columnId()).orElse(null);
         if (partitioning == null || range == null) {
             return table.partitions().values();
         }
@@ -81,26 +83,9 @@ public final class TabletSelector {
                 partitioning.unit().getPeriodStart((LocalDateTime) Casts.castValue(value, DataType.DATETIME)));
     }
 
-    private static int[] selectBuckets(TableSchema schema, PlanNode.TabletScan scan) {
-        List<List<Object>> valuesByColumn = new ArrayList<>();
-        double keyCount = 1;
-        for (int columnId : schema.hashColumnIds()) {
-            List<Object> points =
-                    findRange(scan, columnId).map(ColumnRange::points).orElse(List.of());
-            valuesByColumn.add(points);
-            keyCount *= points.size();
-        }
-        if (valuesByColumn.isEmpty() || keyCount == 0 || keyCount > MAX_KEY_COUNT) {
-            return Vectors.createRange(0, schema.bucketCount());
-        }
-        return Lists.cartesianProduct(valuesByColumn).stream()
-                .mapToInt(key -> BucketFunction.computeBucket(schema, key))
-                .distinct()
-                .toArray();
-    }
-
-    private static Optional<ColumnRange> findRange(PlanNode.TabletScan scan, int columnId) {
-        return ColumnRange.deriveRange(
-                scan.conditions(), Lists.transform(scan.columns(), Column::id).indexOf(columnId));
-    }
+private static BitSet selectBuckets(long @Nullable [] hashes, int bucketCount) {
+var buckets = new BitSet();
+if (hashes == null) { buckets.set(0, bucketCount); } else { Arrays.stream(hashes).forEach(hash -> buckets.set(BucketFunction.scaleHash(hash, bucketCount))); }
+return buckets;
+}
 }

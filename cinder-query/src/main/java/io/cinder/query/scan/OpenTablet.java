@@ -4,4 +4,4 @@ import io.cinder.core.id.TabletId;
 import io.cinder.storage.replica.TabletSnapshot;
 
 /// A tablet of a scan, at the requested version.
-record OpenTablet(TabletId tabletId, TabletSnapshot snapshot) {}
+record OpenTablet(ScanRequest.TabletVersion request, TabletSnapshot snapshot) {}

@@ -1,5 +1,6 @@
 package io.cinder.query.scan;
 
+import io.cinder.query.plan.PlanNode;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -68,11 +69,11 @@ final class ScanExecution {
     CompletableFuture<Page> start(ReplicaReader replicas, ChunkCache cache) {
         currentPage = Futures.allOf(request.tablets().stream()
                         .map(tablet -> replicas.openSnapshot(tablet.tabletId(), tablet.version(), request.timeout())
-                                .thenApply(snapshot -> tablets.add(new OpenTablet(tablet.tabletId(), snapshot))))
+                                .thenApply(snapshot -> tablets.add(new OpenTablet(tablet, snapshot))))
                         .toList())
                 .thenCompose(_ -> {
                     checkOpen();
-                    rowGroups = new RowGroupQueue(tablets, cache);
+                    rowGroups = new RowGroupQueue(tablets, cache, new RowGroupSelector(PlanNode.Gather.findScan(request.fragment())));
                     tasks.add(createTask());
                     return computePage(request.maxPageBytes());
                 });

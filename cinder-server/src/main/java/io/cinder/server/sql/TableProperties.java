@@ -1,5 +1,6 @@
 package io.cinder.server.sql;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -27,11 +28,11 @@ final class TableProperties {
     private static final String DEFAULT_REPLICA_COUNT = "3";
 
     private static final List<String> STORED_KEYS = List.of(
-            TableDefinition.TIME_ZONE_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY, PartitionTtl.PROPERTY);
+            TableDefinition.TIME_ZONE_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY, TableDefinition.SHARED_TABLETS_PROPERTY, PartitionTtl.PROPERTY);
 
     private TableProperties() {}
 
-    static TableDefinition createDefinition(DdlStatement.CreateTable statement) {
+    static TableDefinition createDefinition(DdlStatement.CreateTable statement, int featureLevel) {
         Map<String, String> properties = new TreeMap<>(statement.properties());
         int replicaCount = removeReplicaCount(properties);
         List<String> unsupportedKeys = properties.keySet().stream()
@@ -43,7 +44,8 @@ final class TableProperties {
                     "Table properties %s are not supported: remove them; the supported ones are %s, %s"
                             .formatted(unsupportedKeys, REPLICATION_NUM, String.join(", ", STORED_KEYS)));
         }
-        properties.putAll(statement.comments());
+        checkDistribution(statement.schema(), properties, featureLevel);
+properties.putAll(statement.comments());
         TableSchema schema = normalizeDefaults(statement.schema(), parseTimeZone(properties));
         return new TableDefinition(statement.table().name(), schema, replicaCount, properties);
     }
@@ -54,7 +56,16 @@ final class TableProperties {
         return CreateTableFormatter.formatStatement(definition.name(), definition.schema(), properties);
     }
 
-    private static ZoneId parseTimeZone(Map<String, String> properties) {
+    private static void checkDistribution(TableSchema schema, Map<String, String> properties, int featureLevel) {
+boolean isRandom = schema.hashColumnIds().isEmpty();
+if (isRandom) { FeatureLevel.checkEnabled(featureLevel, FeatureLevel.LEVEL_2, "DISTRIBUTED BY RANDOM"); }
+String value = properties.getOrDefault(TableDefinition.SHARED_TABLETS_PROPERTY, "true");
+if (!value.equalsIgnoreCase("true") && (isRandom || !value.equalsIgnoreCase("false"))) {
+throw new CinderException(ErrorCode.INVALID_ARGUMENT, "Property shared_tablets must be true, or false with DISTRIBUTED BY HASH, but is '%s'".formatted(value));
+}
+}
+
+private static ZoneId parseTimeZone(Map<String, String> properties) {
         try {
             return ZoneId.of(properties.getOrDefault(TableDefinition.TIME_ZONE_PROPERTY, "UTC"));
         } catch (DateTimeException failure) {

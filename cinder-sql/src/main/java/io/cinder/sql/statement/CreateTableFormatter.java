@@ -33,7 +33,8 @@ public final class CreateTableFormatter {
                             partitioning.unit().name().toLowerCase(Locale.ROOT),
                             formatColumnName(schema, partitioning.columnId())));
         }
-        lines.add("DISTRIBUTED BY HASH " + formatColumnNames(schema, schema.hashColumnIds()) + " BUCKETS "
+        String distribution = schema.hashColumnIds().isEmpty() ? "RANDOM" : "HASH " + formatColumnNames(schema, schema.hashColumnIds());
+lines.add("DISTRIBUTED BY " + distribution + " BUCKETS "
                 + schema.bucketCount());
         lines.add("PROPERTIES "
                 + formatBlock(new TreeMap<>(properties)

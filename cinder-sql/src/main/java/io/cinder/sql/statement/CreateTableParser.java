@@ -33,7 +33,7 @@ final class CreateTableParser {
     private final Set<String> seenClauses = new HashSet<>();
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> orderColumnIds = List.of();
-    private List<Integer> hashColumnIds = List.of();
+    private @Nullable List<Integer> hashColumnIds;
     private int bucketCount = DEFAULT_BUCKET_COUNT;
     private @Nullable Partitioning partitioning;
     private Map<String, String> properties = Map.of();
@@ -58,7 +58,7 @@ final class CreateTableParser {
                 1,
                 columns,
                 sortColumnIds,
-                hashColumnIds.isEmpty() ? sortColumnIds : hashColumnIds,
+                hashColumnIds == null ? sortColumnIds : hashColumnIds,
                 bucketCount,
                 partitioning);
         return new DdlStatement.CreateTable(table, ifNotExists, schema, properties, comments);
@@ -159,9 +159,7 @@ final class CreateTableParser {
     }
 
     private void parseDistribution() {
-        tokens.refuse("use DISTRIBUTED BY HASH (columns), or omit the clause to hash the sort key", "RANDOM");
-        tokens.expect("HASH");
-        hashColumnIds = parseColumnIds("DISTRIBUTED BY");
+        if (tokens.accept("RANDOM")) { hashColumnIds = List.of(); } else { tokens.expect("HASH"); hashColumnIds = parseColumnIds("DISTRIBUTED BY"); }
         if (tokens.accept("BUCKETS") && !tokens.accept("AUTO")) {
             bucketCount = tokens.parseInteger();
         }

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.Arrays;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.TableSchema;
@@ -22,13 +23,9 @@ public final class BatchEncoder {
     /// Partitions, buckets, sorts and encodes `batch`, which has the columns of `schema`.
     public List<EncodedSegment> encodeBatch(TableSchema schema, ColumnBatch batch) {
         int rowCount = batch.getRowCount();
-        int bucketCount = schema.bucketCount();
+        
         groups = ScratchArrays.ensureLength(groups, rowCount);
-        List<ColumnVector> hashVectors = new ArrayList<>();
-        for (int columnId : schema.hashColumnIds()) {
-            hashVectors.add(batch.getVector(schema.getColumnIndex(columnId)));
-        }
-        BucketFunction.computeBuckets(hashVectors, rowCount, bucketCount, groups);
+        if (schema.hasSharedTablets()) { Arrays.fill(groups, 0, rowCount, 0); } else { BucketFunction.computeBuckets(schema, batch, groups); }
         PartitionIndexer partitions = new PartitionIndexer();
         partitions.addPartitionOffsets(schema, batch, groups);
 
@@ -42,11 +39,10 @@ public final class BatchEncoder {
         List<List<RowGroup>> tablets = splitByTablet(sorted);
         List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
         tablets.forEach(allRowGroups::addAll);
-        writer.encodeRowGroups(
-                sorted, allRowGroups, columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
+        writer.encodeRowGroups(schema, sorted, allRowGroups, columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
         List<EncodedSegment> segments = new ArrayList<>(tablets.size());
         for (List<RowGroup> rowGroups : tablets) {
-            segments.add(assembleSegment(schema, partitions, rowGroups));
+            segments.add(assembleSegment(schema, sorted, partitions, rowGroups));
         }
         return segments;
     }
@@ -78,15 +74,15 @@ public final class BatchEncoder {
         return low;
     }
 
-    private EncodedSegment assembleSegment(TableSchema schema, PartitionIndexer partitions, List<RowGroup> rowGroups) {
+    private EncodedSegment assembleSegment(TableSchema schema, SortedBatch sorted, PartitionIndexer partitions, List<RowGroup> rowGroups) {
         writer.startSegment();
-        rowGroups.forEach(writer::writeRowGroup);
-        writer.finishSegment(schema.columns(), schema.getNextColumnId(), List.of());
+        rowGroups.forEach(rowGroup -> writer.writeRowGroup(schema, sorted, rowGroup));
+        writer.finishSegment(schema, schema.columns(), List.of());
         int from = rowGroups.getFirst().from();
         long group = groups[rowOrder[from]];
         return new EncodedSegment(
                 partitions.getPartitionKey((int) (group / schema.bucketCount())),
-                (int) (group % schema.bucketCount()),
+                schema.hasSharedTablets() ? EncodedSegment.ALL_BUCKETS : (int) (group % schema.bucketCount()),
                 rowGroups.getLast().to() - from,
                 ByteBuffer.wrap(output.copyContents()));
     }

@@ -44,7 +44,12 @@ final class ByteWriter {
         position += Integer.BYTES;
     }
 
-    void writeVarint(long unsignedValue) {
+    void writeLong(long value) {
+Words.writeWord(reserveBytes(Long.BYTES), position, value);
+position += Long.BYTES;
+}
+
+void writeVarint(long unsignedValue) {
         byte[] target = reserveBytes(MAX_VARINT_BYTES);
         long remaining = unsignedValue;
         while ((remaining & ~0x7FL) != 0) {

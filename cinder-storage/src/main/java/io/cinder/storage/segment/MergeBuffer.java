@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The blocks of one round of a merge, as consecutive rows of a batch. Reusable; not thread-safe.
 ///
-/// Sort key and string columns are decoded when a block is added. The other columns share one vector and are decoded
+/// Sort, hash and string columns are decoded when a block is added. The other columns share one vector and are decoded
 /// just before they are written, so that their values never leave the CPU cache.
 final class MergeBuffer {
     private final TableSchema schema;
@@ -42,7 +42,7 @@ final class MergeBuffer {
         for (Column column : columns) {
             PhysicalType type = column.type().getPhysicalType();
             boolean deferred =
-                    type != PhysicalType.STRING && !schema.sortColumnIds().contains(column.id());
+                    type != PhysicalType.STRING && !schema.sortColumnIds().contains(column.id()) && !schema.hashColumnIds().contains(column.id());
             isDeferred[vectors.size()] = deferred;
             ColumnVector vector = ColumnVector.create(column.type(), 0);
             vectors.add(deferred ? sharedVectors.computeIfAbsent(type, _ -> vector) : vector);
@@ -51,7 +51,7 @@ final class MergeBuffer {
     }
 
     boolean hasLayout(TableSchema otherSchema, List<Column> otherColumns) {
-        return schema.sortColumnIds().equals(otherSchema.sortColumnIds()) && columns.equals(otherColumns);
+        return schema.sortColumnIds().equals(otherSchema.sortColumnIds()) && schema.hashColumnIds().equals(otherSchema.hashColumnIds()) && columns.equals(otherColumns);
     }
 
     ColumnBatch getRows() {

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -87,7 +88,29 @@ public final class Segment {
         return binding == null ? footer.maxVersion() : binding.version();
     }
 
-    /// Returns the versions in ascending order.
+    /// Returns whether all rows belong to the bucket of the segment's tablet.
+public boolean hasOnlyTabletBucket() { return footer.formatVersion() == SegmentFormat.SINGLE_BUCKET_VERSION; }
+
+/// Returns the row groups whose sort key bounds overlap all of `ranges`.
+public BitSet selectRowGroups(List<KeyRange> ranges) {
+var rowGroups = new BitSet();
+rowGroups.set(0, getRowGroupCount());
+for (KeyRange range : ranges) { footer.keyBounds().excludeRowGroups(range, rowGroups); }
+return rowGroups;
+}
+
+/// Returns the columns of the hash index, or none.
+public List<Integer> getIndexedColumnIds() { return footer.hashIndex().columnIds(); }
+
+/// Returns the row groups in which the indexed columns may have one of `hashes`, as [BucketFunction] computes them.
+public BitSet readRowGroupsWithHashes(long[] hashes) {
+var rowGroups = new BitSet();
+
+for (long hash : hashes) { footer.hashIndex().addRowGroups(source, footer.getHashIndexOffset(), hash, rowGroups); }
+return rowGroups;
+}
+
+/// Returns the versions in ascending order.
     public List<SegmentVersion> readVersions() {
         int length = footer.versionTableLength();
         if (length == 0) {
@@ -134,8 +157,8 @@ public final class Segment {
             for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
                 openChunk(bytes, columnIndex);
             }
-        }
-        readVersions();
+        } readVersions();
+footer.hashIndex().verifyChecksums(source, footer.getHashIndexOffset());
     }
 
     private ChunkBytes readChunkBytes(int rowGroupIndex, int fromColumn, int toColumn) {

@@ -19,23 +19,24 @@ record SegmentFooter(
         long minVersion,
         long maxVersion,
         int nextColumnId,
-        long maxRowGroupBytes) {
+        long maxRowGroupBytes, int formatVersion, KeyBounds keyBounds, HashKeyIndex hashIndex) {
     /// One read covers the trailer and the footer of all but large or very wide segments.
     private static final int TAIL_READ_BYTES = 1024;
 
-    static SegmentFooter read(SegmentSource source) {
+    private record Trailer(int footerLength, int formatVersion) {}
+
+static SegmentFooter read(SegmentSource source) {
         long sizeBytes = source.getSizeBytes();
         if (sizeBytes < SegmentFormat.TRAILER_BYTES) {
             throw new CinderException(ErrorCode.CORRUPT_DATA, "Truncated segment: sizeBytes=" + sizeBytes);
         }
         int tailLength = (int) Math.min(sizeBytes, TAIL_READ_BYTES);
         ByteBuffer tail = source.readRange(sizeBytes - tailLength, tailLength);
-        int footerLength = readFooterLength(tail, sizeBytes);
-        int requiredLength = footerLength + SegmentFormat.TRAILER_BYTES;
+        Trailer trailer = readTrailer(tail, sizeBytes); int requiredLength = trailer.footerLength() + SegmentFormat.TRAILER_BYTES;
         if (requiredLength > tailLength) {
             tail = source.readRange(sizeBytes - requiredLength, requiredLength);
         }
-        return parse(ByteReader.openSection(tail, tail.remaining() - requiredLength, footerLength, "footer"));
+        return parse(ByteReader.openSection(tail, tail.remaining() - requiredLength, trailer.footerLength(), "footer"), trailer.formatVersion());
     }
 
     /// Returns the position of a column among the chunks of a row group, or -1.
@@ -57,7 +58,9 @@ record SegmentFooter(
         return chunkOffsets[chunkOffsets.length - 1];
     }
 
-    private static int readFooterLength(ByteBuffer tail, long sizeBytes) {
+    long getHashIndexOffset() { return getVersionTableOffset() + versionTableLength; }
+
+private static Trailer readTrailer(ByteBuffer tail, long sizeBytes) {
         ByteReader trailer = ByteReader.openSection(
                 tail, tail.remaining() - SegmentFormat.TRAILER_BYTES, SegmentFormat.TRAILER_BYTES, "trailer");
         int footerLength = trailer.readInt();
@@ -71,11 +74,10 @@ record SegmentFooter(
                     "Invalid segment trailer: magic=%08x, footerLength=%d, sizeBytes=%d"
                             .formatted(magic, footerLength, sizeBytes));
         }
-        StoredFormats.checkVersion("a segment", formatVersion, SegmentFormat.VERSION);
-        return footerLength;
+        if (formatVersion != SegmentFormat.SINGLE_BUCKET_VERSION) { StoredFormats.checkVersion("a segment", formatVersion, SegmentFormat.VERSION); } return new Trailer(footerLength, formatVersion);
     }
 
-    private static SegmentFooter parse(ByteReader input) {
+    private static SegmentFooter parse(ByteReader input, int formatVersion) {
         int[] columnIds = new int[input.readCount()];
         for (int index = 0; index < columnIds.length; index++) {
             columnIds[index] = Math.toIntExact(input.readSignedVarint());
@@ -89,7 +91,8 @@ record SegmentFooter(
                 chunkOffsets[chunkIndex + 1] = chunkOffsets[chunkIndex] + input.readVarint();
             }
         }
-        return new SegmentFooter(
+        boolean isIndexed = formatVersion != SegmentFormat.SINGLE_BUCKET_VERSION;
+return new SegmentFooter(
                 columnIds,
                 rowCounts,
                 chunkOffsets,
@@ -97,6 +100,4 @@ record SegmentFooter(
                 input.readVarint(),
                 input.readVarint(),
                 input.readCount(),
-                input.readVarint());
-    }
-}
+                input.readVarint(), formatVersion, isIndexed ? KeyBounds.read(input) : KeyBounds.NONE, isIndexed ? HashKeyIndex.readDirectory(input, rowCounts.length) : HashKeyIndex.NONE); } }

@@ -38,9 +38,10 @@ public final class SegmentMerger {
     /// @param lastKey a lower bound for the rows that `input` has not returned yet
     private record UnfinishedInput(MergeInput input, SortKey lastKey) {}
 
-    /// Writes the selected rows of `inputs` with their versions and the columns of `schema`, and returns the versions.
-    public List<SegmentVersion> mergeSegments(TableSchema schema, List<SegmentSelection> inputs, SegmentOutput output)
-            throws IOException {
+    /// Writes the selected rows of `inputs` with their versions and the columns of `tableSchema`, and returns the
+/// versions.
+    public List<SegmentVersion> mergeSegments(TableSchema tableSchema, List<SegmentSelection> inputs, SegmentOutput output) throws IOException {
+TableSchema schema = selectOutputSchema(tableSchema, inputs);
         List<Column> columns = new ArrayList<>(schema.columns());
         columns.add(Segment.VERSION_COLUMN);
         List<SegmentVersion> versions = SegmentSelection.readVersions(inputs);
@@ -55,12 +56,13 @@ public final class SegmentMerger {
     }
 
     /// Writes the rows of load segments as one load segment, and returns their count.
-    public long mergeLoadSegments(TableSchema schema, List<Segment> segments, SegmentOutput output) throws IOException {
+    public long mergeLoadSegments(TableSchema tableSchema, List<Segment> segments, SegmentOutput output) throws IOException {
         // The binding only makes the rows selectable.
         List<SegmentSelection> inputs = segments.stream()
                 .map(segment -> new SegmentSelection(segment.bindVersion(1, new TransactionId(0)), VersionSet.ALL))
                 .toList();
-        long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
+        TableSchema schema = selectOutputSchema(tableSchema, inputs);
+long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
         writeRows(schema, schema.columns(), inputs, rowCount, output);
         finishSegment(schema, schema.columns(), List.of(), output);
         return rowCount;
@@ -91,7 +93,12 @@ public final class SegmentMerger {
         return merged.getContents();
     }
 
-    private void writeRows(
+    /// The format follows the inputs and not this node's copy of the schema, which may be older or newer than they are.
+private static TableSchema selectOutputSchema(TableSchema schema, List<SegmentSelection> inputs) {
+return schema.withSharedTablets(!inputs.stream().allMatch(input -> input.segment().hasOnlyTabletBucket()));
+}
+
+private void writeRows(
             TableSchema schema,
             List<Column> columns,
             List<SegmentSelection> inputs,
@@ -176,9 +183,9 @@ public final class SegmentMerger {
                 schema, buffer.getRows(), List.of(), buffer.getSelectedRows(), buffer.getSelectedCount());
         hasHeldLongStrings |= RowGroup.getStringBytes(buffer.getRows()) > RowGroup.MAX_STRING_BYTES;
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, buffer.getSelectedCount());
-        writer.encodeRowGroups(sorted, rowGroups, buffer::loadColumn);
+        writer.encodeRowGroups(schema, sorted, rowGroups, buffer::loadColumn);
         for (RowGroup rowGroup : rowGroups) {
-            writer.writeRowGroup(rowGroup);
+            writer.writeRowGroup(schema, sorted, rowGroup);
             flushOutput(output);
         }
     }
@@ -186,7 +193,7 @@ public final class SegmentMerger {
     private void finishSegment(
             TableSchema schema, List<Column> columns, List<SegmentVersion> versions, SegmentOutput output)
             throws IOException {
-        writer.finishSegment(columns, schema.getNextColumnId(), versions);
+        writer.finishSegment(schema, columns, versions);
         flushOutput(output);
         if (hasHeldLongStrings) {
             // Idle mergers are pooled, and no budget covers their scratch memory.

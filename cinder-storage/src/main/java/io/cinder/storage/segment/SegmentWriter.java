@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.Column;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -12,7 +13,10 @@ final class SegmentWriter {
     private final ByteWriter chunks = new ByteWriter();
     private final ChunkWriter chunkWriter = new ChunkWriter(chunks);
     private final ByteWriter rowGroupIndex = new ByteWriter();
-    private int rowGroupCount;
+    private final ByteWriter keyBounds = new ByteWriter();
+private final HashIndexWriter hashIndex = new HashIndexWriter();
+private long rowCount;
+private int rowGroupCount;
     private long maxRowGroupBytes;
 
     SegmentWriter(ByteWriter output) {
@@ -23,8 +27,10 @@ final class SegmentWriter {
     ///
     /// Each row group gathers from all over a column, so one column is finished while it is in the CPU cache.
     ///
-    /// @param columnLoader receives the index of each column before its vector is read
-    void encodeRowGroups(SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
+    /// @param columnLoader receives the index of each column before its vector is read; the sort and hash columns
+///     are loaded already
+    void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
+if (needsHashIndex(schema)) { hashIndex.hashRows(schema, sorted); }
         chunks.setPosition(0);
         for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
             columnLoader.accept(columnIndex);
@@ -41,11 +47,14 @@ final class SegmentWriter {
     void startSegment() {
         output.setPosition(0);
         rowGroupIndex.setPosition(0);
-        rowGroupCount = 0;
+        keyBounds.setPosition(0);
+hashIndex.startSegment();
+rowCount = 0;
+rowGroupCount = 0;
         maxRowGroupBytes = 0;
     }
 
-    void writeRowGroup(RowGroup rowGroup) {
+    void writeRowGroup(TableSchema schema, SortedBatch sorted, RowGroup rowGroup) {
         rowGroupIndex.writeVarint((long) rowGroup.to() - rowGroup.from());
         long sizeBytes = 0;
         for (int columnIndex = 0; columnIndex < rowGroup.chunkOffsets().length; columnIndex++) {
@@ -56,32 +65,50 @@ final class SegmentWriter {
         }
         maxRowGroupBytes = Math.max(maxRowGroupBytes, sizeBytes);
         rowGroupCount++;
+rowCount += rowGroup.to() - rowGroup.from();
+if (schema.hasSharedTablets()) {
+KeyBounds.writeRowGroup(schema.sortColumnIds(), new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.from()]), new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.to() - 1]), keyBounds);
+}
+if (needsHashIndex(schema)) { hashIndex.addRowGroup(schema.bucketCount(), sorted, rowGroup); }
     }
 
     /// Ends the segment. `versions` is empty for a load segment.
-    void finishSegment(List<Column> columns, int nextColumnId, List<SegmentVersion> versions) {
+    void finishSegment(TableSchema schema, List<Column> columns, List<SegmentVersion> versions) {
         int versionTableStart = output.getPosition();
         if (!versions.isEmpty()) {
             VersionTable.write(versions, output);
         }
-        int footerStart = output.getPosition();
+        int versionTableLength = output.getPosition() - versionTableStart;
+// Reading one block costs no more than reading a page of the index.
+HashKeyIndex index = needsHashIndex(schema) && rowCount > Segment.BLOCK_ROW_COUNT ? hashIndex.writePages(schema.hashColumnIds(), output) : HashKeyIndex.NONE;
+int footerStart = output.getPosition();
         output.writeVarint(columns.size());
         for (Column column : columns) {
             output.writeSignedVarint(column.id());
         }
         output.writeVarint(rowGroupCount);
         output.writeBytes(rowGroupIndex.getBytes(), 0, rowGroupIndex.getPosition());
-        output.writeVarint((long) footerStart - versionTableStart);
+        output.writeVarint(versionTableLength);
         output.writeVarint(versions.isEmpty() ? 0 : versions.getFirst().version());
         output.writeVarint(versions.isEmpty() ? 0 : versions.getLast().version());
-        output.writeVarint(nextColumnId);
+        output.writeVarint(schema.getNextColumnId());
         output.writeVarint(maxRowGroupBytes);
-        output.writeChecksum(footerStart);
+        if (schema.hasSharedTablets()) {
+output.writeVarint(keyBounds.getPosition());
+output.writeBytes(keyBounds.getBytes(), 0, keyBounds.getPosition());
+index.writeDirectory(output);
+}
+output.writeChecksum(footerStart);
 
         int trailerStart = output.getPosition();
         output.writeInt(trailerStart - footerStart);
-        output.writeInt(SegmentFormat.VERSION);
+        output.writeInt(schema.hasSharedTablets() ? SegmentFormat.VERSION : SegmentFormat.SINGLE_BUCKET_VERSION);
         output.writeInt(SegmentFormat.MAGIC);
-        output.writeChecksum(trailerStart);
-    }
+        output.writeChecksum(trailerStart); }
+
+/// The key bounds find the values of leading sort columns, and a single bucket asks for no pruning.
+private static boolean needsHashIndex(TableSchema schema) {
+List<Integer> sortColumnIds = schema.sortColumnIds();
+return schema.hasSharedTablets() && schema.bucketCount() > 1 && !sortColumnIds.subList(0, Math.min(schema.hashColumnIds().size(), sortColumnIds.size())).containsAll(schema.hashColumnIds());
+}
 }

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -48,11 +49,7 @@ class BatchEncoderTest {
                         .hasSize(encoded.rowCount())
                         .isSortedAccordingTo(table.getRowOrder())
                         .allMatch(row -> encoded.bucketIndex()
-                                == BucketFunction.computeBucket(
-                                        schema,
-                                        schema.hashColumnIds().stream()
-                                                .map(row::get)
-                                                .toList()));
+                                == BucketFunction.scaleHash(BucketFunction.computeHash(Lists.transform(schema.hashColumnIds(), schema.getColumnTypes()::get), Lists.transform(schema.hashColumnIds(), row::get)), schema.bucketCount()));
                 actualRows.addAll(rows);
             }
             assertThat(HashMultiset.create(actualRows))
@@ -88,9 +85,9 @@ class BatchEncoderTest {
 
     @Test
     void mapsIntegersToBucketsLikeSplitMix64() {
-        TableSchema schema = new TableSchema(1, DAILY.columns(), List.of(), List.of(0), 32, null);
+        
         for (long value = -100; value < 100; value++) {
-            assertThat(BucketFunction.computeBucket(schema, List.of(value)))
+            assertThat(BucketFunction.scaleHash(BucketFunction.computeHash(List.of(DataType.INT), List.of(value)), 32))
                     .isEqualTo(new SplittableRandom(value).nextLong() >>> 59);
         }
     }

@@ -1,0 +1,73 @@
+package io.cinder.load.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.PartitionId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TabletChooserTest {
+    private static final int NODE_COUNT = 24;
+
+    private final PartitionDescriptor partition = createPartition(0);
+
+    @Test
+    void spreadsEverySecondTransactionEvenlyOverOneTabletPerNode() {
+        Multiset<TabletDescriptor> choices = chooseTablets(LongStream.range(0, 24_000).map(id -> 2 * id), _ -> true);
+
+        assertThat(choices.elementSet()).hasSize(NODE_COUNT).allMatch(tablet -> Math.abs(choices.count(tablet) - 1_000) < 150);
+    }
+
+    @Test
+    void reachesEveryTabletOverTime() {
+        assertThat(chooseTablets(LongStream.range(0, 50_000).map(id -> 100 * id), _ -> true).elementSet())
+                .hasSameSizeAs(partition.tablets());
+    }
+
+    @Test
+    void avoidsUnhealthyNode() {
+        var unhealthy = new NodeId(5);
+
+        assertThat(chooseTablets(LongStream.range(0, 1_000), nodeId -> !nodeId.equals(unhealthy)))
+                .noneMatch(tablet -> tablet.replicaNodeIds().contains(unhealthy));
+    }
+
+    @Test
+    void usesThreeNodesForThirtyPartitions() {
+        var chooser = new TabletChooser(new TransactionId(7), NODE_COUNT, _ -> true);
+
+        assertThat(IntStream.range(0, 30)
+                        .mapToObj(index -> chooser.chooseTablet(createPartition(index)))
+                        .flatMap(tablet -> tablet.replicaNodeIds().stream())
+                        .distinct())
+                .hasSize(3);
+    }
+
+    private Multiset<TabletDescriptor> chooseTablets(LongStream transactionIds, Predicate<NodeId> isHealthy) {
+        return HashMultiset.create(transactionIds
+                .mapToObj(id -> new TabletChooser(new TransactionId(id), NODE_COUNT, isHealthy).chooseTablet(partition))
+                .toList());
+    }
+
+    private static PartitionDescriptor createPartition(int index) {
+        return new PartitionDescriptor(
+                new PartitionId(index),
+                index,
+                IntStream.range(0, 1024)
+                        .mapToObj(bucket -> new TabletDescriptor(
+                                new TabletId(1024L * index + bucket),
+                                IntStream.range(0, 3).mapToObj(replica -> new NodeId((index + bucket + replica) % NODE_COUNT)).toList(),
+                                List.of()))
+                        .toList());
+    }
+}

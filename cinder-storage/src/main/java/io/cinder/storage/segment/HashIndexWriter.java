@@ -1,0 +1,83 @@
+package io.cinder.storage.segment;
+
+import com.google.common.math.IntMath;
+import io.cinder.core.batch.Words;
+import io.cinder.core.schema.TableSchema;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/// Builds the [HashKeyIndex] of one segment after another. Holds scratch memory; not thread-safe.
+final class HashIndexWriter {
+    /// The word that adjacent pages repeat then adds 3%.
+    private static final int WORDS_PER_PAGE_AND_ROW_GROUP = 32;
+
+    private final List<long[]> filters = new ArrayList<>();
+    private long[] hashesByRow = new long[0];
+    private long[] rowGroupHashes = new long[0];
+    private long[] seenPrefixes = new long[0];
+
+    void startSegment() {
+        filters.clear();
+    }
+
+    void hashRows(TableSchema schema, SortedBatch sorted) {
+        hashesByRow = ScratchArrays.ensureLength(hashesByRow, sorted.batch().getRowCount());
+        BucketFunction.computeHashes(schema, sorted.batch(), hashesByRow);
+    }
+
+    /// Adds a row group of the batch of the last [#hashRows].
+    void addRowGroup(int bucketCount, SortedBatch sorted, RowGroup rowGroup) {
+        int rowCount = rowGroup.to() - rowGroup.from();
+        rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            rowGroupHashes[index] = hashesByRow[sorted.rowOrder()[rowGroup.from() + index]];
+        }
+        // Each two bits about halve the false positives, so a lookup reads about 1 / bucketCount of the rows.
+        int bitsPerKey = 2 * IntMath.log2(bucketCount, RoundingMode.CEILING);
+        long[] filter = new long[Math.ceilDiv(estimateKeyCount(rowCount) * bitsPerKey, Long.SIZE)];
+        for (int index = 0; index < rowCount; index++) {
+            long hash = rowGroupHashes[index];
+            filter[BucketFunction.scaleHash(hash, filter.length)] |= HashKeyIndex.selectBits(hash);
+        }
+        filters.add(filter);
+    }
+
+    /// Writes the pages, and returns the index that describes them.
+    HashKeyIndex writePages(List<Integer> columnIds, ByteWriter output) {
+        int[] wordCounts = filters.stream().mapToInt(filter -> filter.length).toArray();
+        int pageCount = Math.ceilDiv(Arrays.stream(wordCounts).sum(), WORDS_PER_PAGE_AND_ROW_GROUP * filters.size());
+        var index = new HashKeyIndex(columnIds, pageCount, wordCounts);
+        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+            int pageStart = output.getPosition();
+            for (int rowGroupIndex = 0; rowGroupIndex < wordCounts.length; rowGroupIndex++) {
+                long[] filter = filters.get(rowGroupIndex);
+                int lastWord = index.getFirstWord(rowGroupIndex, pageIndex + 1);
+                for (int word = index.getFirstWord(rowGroupIndex, pageIndex); word <= lastWord; word++) {
+                    output.writeLong(word < filter.length ? filter[word] : 0);
+                }
+            }
+            output.writeChecksum(pageStart);
+        }
+        filters.clear();
+        return index;
+    }
+
+    /// Linear counting: the share of unset bits in a bitmap of hash prefixes gives the number of distinct hashes.
+    private int estimateKeyCount(int rowCount) {
+        int wordCount = Math.ceilDiv(2 * rowCount, Long.SIZE);
+        int bitCount = wordCount * Long.SIZE;
+        seenPrefixes = ScratchArrays.ensureLength(seenPrefixes, wordCount);
+        for (int index = 0; index < rowCount; index++) {
+            int bit = BucketFunction.scaleHash(rowGroupHashes[index], bitCount);
+            seenPrefixes[bit / Long.SIZE] |= 1L << bit;
+        }
+        int setCount = 0;
+        for (int word = 0; word < wordCount; word++) {
+            setCount += Long.bitCount(seenPrefixes[word]);
+            seenPrefixes[word] = 0;
+        }
+        return (int) Math.ceil(-bitCount * StrictMath.log1p((double) -setCount / bitCount));
+    }
+}

@@ -1,0 +1,16 @@
+package io.cinder.storage.segment;
+
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.schema.Column;
+import org.jspecify.annotations.Nullable;
+
+/// An inclusive range of one column's values, in the form that [Segment#selectRowGroups] compares. A null bound is
+/// open.
+public record KeyRange(int columnId, byte @Nullable [] lower, byte @Nullable [] upper) {
+    public static KeyRange of(Column column, @Nullable Object lower, @Nullable Object upper) {
+        ColumnVector bounds = ColumnVector.create(column.type(), 2);
+        bounds.setObject(0, lower);
+        bounds.setObject(1, upper);
+        return new KeyRange(column.id(), SortKey.encodeValue(bounds, 0), SortKey.encodeValue(bounds, 1));
+    }
+}
