@@ -35,7 +35,7 @@ public final class BatchEncoder {
         }
         // The tablet leads the key, so one sort both groups and orders the rows.
         SortedBatch sorted =
-                sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)), rowOrder, rowCount);
+                sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)), rowOrder, rowCount, _ -> false);
         List<List<RowGroup>> tablets = splitByTablet(sorted);
         List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
         tablets.forEach(allRowGroups::addAll);

@@ -6,12 +6,12 @@ import java.util.List;
 ///
 /// @param chunks the row group, by column of the output
 /// @param firstRow the rows of the block before this one have been written
-record MergeBlock(SegmentSelection selection, List<ColumnChunk> chunks, int blockIndex, int firstRow) {
+record MergeBlock(MergeInput input, int rowGroupIndex, List<ColumnChunk> chunks, int blockIndex, int firstRow) {
     int getRowCount() {
         return chunks.getFirst().getRowCount(blockIndex);
     }
 
     MergeBlock withFirstRow(int row) {
-        return new MergeBlock(selection, chunks, blockIndex, row);
+        return new MergeBlock(input, rowGroupIndex, chunks, blockIndex, row);
     }
 }

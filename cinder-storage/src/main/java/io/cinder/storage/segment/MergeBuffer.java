@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.HashMap;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
@@ -17,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /// The blocks of one round of a merge, as consecutive rows of a batch. Reusable; not thread-safe.
 ///
-/// Sort, hash and string columns are decoded when a block is added. The other columns share one vector and are decoded
-/// just before they are written, so that their values never leave the CPU cache.
+/// Sort and hash columns, and strings without a [MergedDictionary], are decoded when a block is added. Of the other
+/// columns, only the selected rows are decoded, just before they are written, so that they never leave the CPU cache.
 final class MergeBuffer {
-    private final TableSchema schema;
+    private static final int[] NO_CODES = {};
+
+private final TableSchema schema;
     private final List<Column> columns;
     private final ColumnBatch rows;
     private final boolean[] isDeferred;
+private final Map<Integer, MergedDictionary> dictionariesByColumnIndex = new HashMap<>();
     private final List<MergeBlock> blocks = new ArrayList<>();
     private final IdentityHashMap<ColumnChunk, Integer> firstCodes = new IdentityHashMap<>();
     private final UsedCodes usedCodes = new UsedCodes();
@@ -31,6 +35,9 @@ final class MergeBuffer {
     private final LongVector versions = new LongVector(Segment.VERSION_COLUMN.type(), Segment.BLOCK_ROW_COUNT);
     private int[] selectedRows = new int[0];
     private int selectedCount;
+
+/// By block, the row after its last selected one.
+private int[] endRows = new int[0];
 
     /// @param columns those of `schema`, then the version column if rows are selected or stored by version
     MergeBuffer(TableSchema schema, List<Column> columns) {
@@ -41,11 +48,9 @@ final class MergeBuffer {
         List<ColumnVector> vectors = new ArrayList<>();
         for (Column column : columns) {
             PhysicalType type = column.type().getPhysicalType();
-            boolean deferred =
-                    type != PhysicalType.STRING && !schema.sortColumnIds().contains(column.id()) && !schema.hashColumnIds().contains(column.id());
-            isDeferred[vectors.size()] = deferred;
+            boolean isShared = type != PhysicalType.STRING && !isKey(column);
             ColumnVector vector = ColumnVector.create(column.type(), 0);
-            vectors.add(deferred ? sharedVectors.computeIfAbsent(type, _ -> vector) : vector);
+            vectors.add(isShared ? sharedVectors.computeIfAbsent(type, _ -> vector) : vector);
         }
         rows = new ColumnBatch(vectors, 0);
     }
@@ -54,7 +59,22 @@ final class MergeBuffer {
         return schema.sortColumnIds().equals(otherSchema.sortColumnIds()) && schema.hashColumnIds().equals(otherSchema.hashColumnIds()) && columns.equals(otherColumns);
     }
 
-    ColumnBatch getRows() {
+    /// Empties the buffer for a merge whose string columns have these dictionaries.
+void reset(Map<Integer, MergedDictionary> dictionaries) {
+dictionariesByColumnIndex.clear();
+dictionariesByColumnIndex.putAll(dictionaries);
+for (int index = 0; index < isDeferred.length; index++) {
+isDeferred[index] = !isKey(columns.get(index)) && (!(rows.getVector(index) instanceof StringVector) || dictionaries.containsKey(index));
+}
+clear();
+}
+
+boolean hasMergedDictionary(int columnIndex) { return dictionariesByColumnIndex.containsKey(columnIndex); }
+
+/// Returns the size of the strings that were copied for this round.
+long getStringBytes() { return RowGroup.getStringBytes(rows, this::hasMergedDictionary); }
+
+ColumnBatch getRows() {
         return rows;
     }
 
@@ -62,6 +82,7 @@ final class MergeBuffer {
         rows.clear();
         blocks.clear();
         firstCodes.clear();
+dictionariesByColumnIndex.forEach((index, dictionary) -> ((StringVector) rows.getVector(index)).shareDictionary(dictionary.entries()));
     }
 
     void addBlock(MergeBlock block) {
@@ -69,12 +90,9 @@ final class MergeBuffer {
         rows.setRowCount(offset + block.getRowCount());
         rows.ensureCapacity(rows.getRowCount());
         for (int columnIndex = 0; columnIndex < isDeferred.length; columnIndex++) {
-            ColumnChunk chunk = block.chunks().get(columnIndex);
-            if (rows.getVector(columnIndex) instanceof StringVector strings) {
-                decodeStrings(chunk, block.blockIndex(), strings, offset);
-            } else if (!isDeferred[columnIndex]) {
-                chunk.decodeBlock(block.blockIndex(), rows.getVector(columnIndex), offset, 0, scratch);
-            }
+            if (isDeferred[columnIndex]) { continue; }
+if (rows.getVector(columnIndex) instanceof StringVector strings && !hasMergedDictionary(columnIndex)) { decodeStrings(block.chunks().get(columnIndex), block.blockIndex(), strings, offset); } else {
+decodeRows(block, columnIndex, 0, block.getRowCount(), offset); }
         }
         blocks.add(block);
     }
@@ -89,10 +107,9 @@ final class MergeBuffer {
             return;
         }
         ColumnVector vector = rows.getVector(columnIndex);
-        vector.clear();
-        int offset = 0;
-        for (MergeBlock block : blocks) {
-            block.chunks().get(columnIndex).decodeBlock(block.blockIndex(), vector, offset, 0, scratch);
+        if (!(vector instanceof StringVector)) { vector.clear(); }
+int offset = 0; for (int index = 0; index < blocks.size(); index++) { MergeBlock block = blocks.get(index);
+if (block.firstRow() < endRows[index]) { decodeRows(block, columnIndex, block.firstRow(), endRows[index], offset); }
             offset += block.getRowCount();
         }
     }
@@ -102,10 +119,10 @@ final class MergeBuffer {
         selectedRows = ScratchArrays.ensureLength(selectedRows, rows.getRowCount());
         selectedCount = 0;
         List<MergeBlock> remainingBlocks = new ArrayList<>();
-        int offset = 0;
-        for (MergeBlock block : blocks) {
-            int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
-            selectBlockRows(block, endRow, offset);
+        endRows = ScratchArrays.ensureLength(endRows, blocks.size());
+int offset = 0; for (int index = 0; index < blocks.size(); index++) { MergeBlock block = blocks.get(index); int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
+            endRows[index] = endRow;
+selectBlockRows(block, endRow, offset);
             if (endRow < block.getRowCount()) {
                 remainingBlocks.add(block.withFirstRow(endRow));
             }
@@ -122,7 +139,23 @@ final class MergeBuffer {
         return selectedCount;
     }
 
-    private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
+    private boolean isKey(Column column) { return schema.sortColumnIds().contains(column.id()) || schema.hashColumnIds().contains(column.id()); }
+
+private void decodeRows(MergeBlock block, int columnIndex, int startRow, int endRow, int offset) {
+MergedDictionary dictionary = dictionariesByColumnIndex.get(columnIndex);
+int[] codeMap = dictionary == null ? NO_CODES : dictionary.codeMaps()[block.input().inputIndex][block.rowGroupIndex()];
+ColumnVector target = rows.getVector(columnIndex);
+block.chunks().get(columnIndex).decodeBlockRows(block.blockIndex(), startRow, endRow, target, offset, scratch);
+if (codeMap.length > 0) {
+int[] codes = ((StringVector) target).getCodes();
+for (int row = offset + startRow; row < offset + endRow; row++) {
+// The code of a NULL row is arbitrary.
+codes[row] = codeMap[Math.min(codes[row] & Integer.MAX_VALUE, codeMap.length - 1)];
+}
+}
+}
+
+private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
         StringDictionary dictionary = target.getDictionary();
         if (chunk.getDictionaryEntryCount() <= Segment.BLOCK_ROW_COUNT) {
             // One block could use every entry, so the chunk's blocks share one copy of the whole dictionary.
@@ -177,13 +210,13 @@ final class MergeBuffer {
     }
 
     private void selectBlockRows(MergeBlock block, int endRow, int offset) {
-        boolean coversAllRows = block.selection().coversAllRows();
+        boolean coversAllRows = block.input().selection.coversAllRows();
         if (!coversAllRows) {
             block.chunks().getLast().decodeBlock(block.blockIndex(), versions, 0, 0, scratch);
         }
         int count = selectedCount;
         for (int row = block.firstRow(); row < endRow; row++) {
-            if (coversAllRows || block.selection().versions().contains(versions.getValues()[row])) {
+            if (coversAllRows || block.input().selection.versions().contains(versions.getValues()[row])) {
                 selectedRows[count++] = offset + row;
             }
         }

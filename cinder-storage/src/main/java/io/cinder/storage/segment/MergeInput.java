@@ -6,13 +6,15 @@ import java.util.List;
 /// Reads one input of a merge, a block at a time. It holds one encoded row group. Not thread-safe.
 final class MergeInput {
     private final List<Column> columns;
-    private final SegmentSelection selection;
+    final SegmentSelection selection;
+final int inputIndex;
     private List<ColumnChunk> chunks = List.of();
     private int rowGroupIndex;
     private int blockIndex;
 
     /// @param columns those of the output
-    MergeInput(List<Column> columns, SegmentSelection selection) {
+    MergeInput(List<Column> columns, SegmentSelection selection, int inputIndex) {
+this.inputIndex = inputIndex;
         this.columns = columns;
         this.selection = selection;
     }
@@ -25,7 +27,7 @@ final class MergeInput {
         if (blockIndex == 0) {
             chunks = selection.segment().readRowGroup(rowGroupIndex, columns);
         }
-        var block = new MergeBlock(selection, chunks, blockIndex, 0);
+        var block = new MergeBlock(this, rowGroupIndex, chunks, blockIndex, 0);
         if (++blockIndex == chunks.getFirst().getBlockCount()) {
             rowGroupIndex++;
             blockIndex = 0;

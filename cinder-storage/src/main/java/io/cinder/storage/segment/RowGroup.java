@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.function.IntPredicate;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringVector;
@@ -26,10 +27,8 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
         return Math.clamp(MAX_FIXED_WIDTH_BYTES / (Long.BYTES * columnCount), Segment.BLOCK_ROW_COUNT, MAX_ROW_COUNT);
     }
 
-    static long getStringBytes(ColumnBatch batch) {
-        long sizeBytes = 0;
-        for (ColumnVector vector : batch.getVectors()) {
-            if (vector instanceof StringVector strings) {
+    /// Leaves out the columns with a [MergedDictionary], which has its own limit.
+static long getStringBytes(ColumnBatch batch, IntPredicate hasMergedDictionary) { long sizeBytes = 0; for (int index = 0; index < batch.getVectors().size(); index++) { if (batch.getVector(index) instanceof StringVector strings && !hasMergedDictionary.test(index)) {
                 sizeBytes += strings.getDictionary().getSizeBytes();
             }
         }
@@ -40,7 +39,7 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     static List<RowGroup> splitRows(SortedBatch sorted, int from, int to) {
         int columnCount = sorted.batch().getVectors().size();
         int maxRowCount = getMaxRowCount(columnCount);
-        boolean hasLongStrings = getStringBytes(sorted.batch()) > MAX_STRING_BYTES;
+        boolean hasLongStrings = getStringBytes(sorted.batch(), sorted.hasMergedDictionary()) > MAX_STRING_BYTES;
         List<RowGroup> rowGroups = new ArrayList<>(1);
         int start = from;
         while (start < to) {
@@ -58,7 +57,7 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     private static int limitStringBytes(SortedBatch sorted, int from, int to) {
         List<IntUnaryOperator> counters = new ArrayList<>();
         for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
-            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings) {
+            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings && !sorted.hasMergedDictionary().test(columnIndex)) {
                 counters.add(createNewByteCounter(strings, sorted.stringRanks().get(columnIndex)));
             }
         }

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.function.IntPredicate;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
@@ -24,8 +25,7 @@ final class RowSorter {
     ///
     /// @param rowOrder starts with `rowCount` row indexes of `batch`, which are sorted in place
     SortedBatch sortRows(
-            TableSchema schema, ColumnBatch batch, List<KeyField> leadingFields, int[] rowOrder, int rowCount) {
-        rankStrings(batch);
+            TableSchema schema, ColumnBatch batch, List<KeyField> leadingFields, int[] rowOrder, int rowCount, IntPredicate hasMergedDictionary) { rankStrings(batch, hasMergedDictionary);
         List<KeyField> fields = new ArrayList<>(leadingFields);
         for (int columnId : schema.sortColumnIds()) {
             addKeyFields(batch, schema.getColumnIndex(columnId), fields);
@@ -34,16 +34,16 @@ final class RowSorter {
 
         fields.removeIf(field -> field.bitWidth() == 0);
         sortRange(fields, 0, rowOrder, 0, rowCount);
-        return new SortedBatch(batch, rowOrder, stringRanks);
+        return new SortedBatch(batch, rowOrder, stringRanks, hasMergedDictionary);
     }
 
-    private void rankStrings(ColumnBatch batch) {
+    private void rankStrings(ColumnBatch batch, IntPredicate hasMergedDictionary) {
         for (int columnIndex = 0; columnIndex < batch.getVectors().size(); columnIndex++) {
             if (columnIndex == stringRanks.size()) {
                 stringRanks.add(new StringRanks());
             }
             if (batch.getVector(columnIndex) instanceof StringVector strings) {
-                stringRanks.get(columnIndex).rankEntries(strings.getDictionary(), dictionarySorter);
+                if (hasMergedDictionary.test(columnIndex)) { stringRanks.get(columnIndex).useCodesAsRanks(strings.getDictionary().getEntryCount()); } else { stringRanks.get(columnIndex).rankEntries(strings.getDictionary(), dictionarySorter); }
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.schema.PhysicalType;
+import java.util.HashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -29,7 +32,10 @@ public final class SegmentMerger {
     /// A round holds its input and output encoded. With this many row groups of a wide table, each takes up to 32 MB.
     private static final int MAX_ROW_GROUPS_PER_ROUND = 4;
 
-    private final RowSorter sorter = new RowSorter();
+    /// Fewer rows take one or two rounds, which sort their strings hardly more often than a merged dictionary does.
+private static final int MIN_MERGED_DICTIONARY_ROW_COUNT = 100_000;
+
+private final RowSorter sorter = new RowSorter();
     private ByteWriter encoded = new ByteWriter();
     private SegmentWriter writer = new SegmentWriter(encoded);
     private @Nullable MergeBuffer lastBuffer;
@@ -106,16 +112,16 @@ private void writeRows(
             SegmentOutput output)
             throws IOException {
         MergeBuffer buffer = prepareBuffer(schema, columns);
-        writer.startSegment();
+        buffer.reset(mergeDictionaries(schema, inputs, expectedRowCount));
+writer.startSegment();
         Queue<UnfinishedInput> unfinished =
                 new PriorityQueue<>(Comparator.comparing(UnfinishedInput::lastKey, SortKey.ORDER));
-        for (SegmentSelection selection : inputs) {
-            checkSchemaIsCurrent(schema, selection.segment());
-            bufferNextBlock(new MergeInput(columns, selection), buffer, unfinished);
+        for (int index = 0; index < inputs.size(); index++) { checkSchemaIsCurrent(schema, inputs.get(index).segment()); bufferNextBlock(new MergeInput(columns, inputs.get(index), index), buffer, unfinished);
         }
         long rowCount = 0;
         do {
-            fillBuffer(buffer, unfinished);
+            // Each round decodes a block per input again. Format 1 keeps its row groups; see mergeDictionaries.
+fillBuffer(buffer, unfinished, schema.hasSharedTablets() ? 2 : 1);
             List<MergeBlock> remainingBlocks = buffer.selectRows(
                     unfinished.isEmpty() ? null : unfinished.element().lastKey());
             writeSelectedRows(schema, buffer, output);
@@ -123,7 +129,8 @@ private void writeRows(
             buffer.clear();
             remainingBlocks.forEach(buffer::addBlock);
         } while (!unfinished.isEmpty());
-        // The output replaces its inputs, so a miscount here would lose or double rows for good.
+        buffer.reset(Map.of());
+// The output replaces its inputs, so a miscount here would lose or double rows for good.
         checkState(
                 rowCount == expectedRowCount,
                 "Merge wrote rowCount=%s, expectedRowCount=%s",
@@ -142,11 +149,26 @@ private void writeRows(
         }
     }
 
-    private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
+    /// Returns dictionaries by column index. Together they take at most as much memory as the inputs' row groups.
+private static Map<Integer, MergedDictionary> mergeDictionaries(TableSchema schema, List<SegmentSelection> inputs, long rowCount) {
+Map<Integer, MergedDictionary> dictionaries = new HashMap<>();
+// Replicas of a file load must cut the same row groups, and one of an earlier release may write format 1 too.
+if (!schema.hasSharedTablets() || rowCount < MIN_MERGED_DICTIONARY_ROW_COUNT) { return dictionaries; }
+long remainingBytes = inputs.stream().mapToLong(input -> input.segment().getMaxRowGroupBytes()).sum();
+var dictionarySorter = new DictionarySorter(new RadixSorter());
+for (int index = 0; index < schema.columns().size(); index++) {
+Column column = schema.columns().get(index);
+MergedDictionary dictionary = column.type().getPhysicalType() == PhysicalType.STRING ? MergedDictionary.tryBuild(inputs, column, remainingBytes, dictionarySorter) : null;
+if (dictionary != null) { dictionaries.put(index, dictionary); remainingBytes -= dictionary.getSizeBytes(); }
+}
+return dictionaries;
+}
+
+private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
         if (lastBuffer == null || !lastBuffer.hasLayout(schema, columns)) {
             lastBuffer = new MergeBuffer(schema, columns);
         }
-        lastBuffer.clear();
+        
         return lastBuffer;
     }
 
@@ -160,28 +182,27 @@ private void writeRows(
     }
 
     /// Adds a little less than whole row groups, so that the selected rows, whose number varies, need no further one.
-    private static void fillBuffer(MergeBuffer buffer, Queue<UnfinishedInput> unfinished) {
-        ColumnBatch rows = buffer.getRows();
+    private static void fillBuffer(MergeBuffer buffer, Queue<UnfinishedInput> unfinished, int rowGroupCount) { ColumnBatch rows = buffer.getRows();
         long stringColumnCount = rows.getVectors().stream()
                 .filter(StringVector.class::isInstance)
                 .count();
         int addedRowCount = Math.min(
-                RowGroup.getMaxRowCount(1 + (int) stringColumnCount),
+                rowGroupCount * RowGroup.getMaxRowCount(1 + (int) stringColumnCount),
                 MAX_ROW_GROUPS_PER_ROUND
                         * RowGroup.getMaxRowCount(rows.getVectors().size()));
-        int rowLimit = rows.getRowCount() + addedRowCount - addedRowCount / 8;
-        long stringBytesLimit = RowGroup.getStringBytes(rows) + RowGroup.MAX_STRING_BYTES;
+        int rowLimit = rows.getRowCount() +  addedRowCount - addedRowCount / 8;
+        long stringBytesLimit = buffer.getStringBytes() + RowGroup.MAX_STRING_BYTES;
         while (!unfinished.isEmpty()
                 && rows.getRowCount() < rowLimit
-                && RowGroup.getStringBytes(rows) < stringBytesLimit) {
+                && buffer.getStringBytes() < stringBytesLimit) {
             bufferNextBlock(unfinished.remove().input(), buffer, unfinished);
         }
     }
 
     private void writeSelectedRows(TableSchema schema, MergeBuffer buffer, SegmentOutput output) throws IOException {
         SortedBatch sorted = sorter.sortRows(
-                schema, buffer.getRows(), List.of(), buffer.getSelectedRows(), buffer.getSelectedCount());
-        hasHeldLongStrings |= RowGroup.getStringBytes(buffer.getRows()) > RowGroup.MAX_STRING_BYTES;
+                schema, buffer.getRows(), List.of(), buffer.getSelectedRows(), buffer.getSelectedCount(), buffer::hasMergedDictionary);
+        hasHeldLongStrings |= buffer.getStringBytes() > RowGroup.MAX_STRING_BYTES;
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, buffer.getSelectedCount());
         writer.encodeRowGroups(schema, sorted, rowGroups, buffer::loadColumn);
         for (RowGroup rowGroup : rowGroups) {

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.function.IntPredicate;
 import io.cinder.core.batch.ColumnBatch;
 import java.util.List;
 
@@ -7,4 +8,5 @@ import java.util.List;
 ///
 /// @param rowOrder the batch's row indexes in sorted order
 /// @param stringRanks by column index; meaningful for string columns only
-record SortedBatch(ColumnBatch batch, int[] rowOrder, List<StringRanks> stringRanks) {}
+/// @param hasMergedDictionary by column index
+record SortedBatch(ColumnBatch batch, int[] rowOrder, List<StringRanks> stringRanks, IntPredicate hasMergedDictionary) {}

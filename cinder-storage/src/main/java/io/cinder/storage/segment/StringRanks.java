@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.Arrays;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 
@@ -13,19 +14,33 @@ final class StringRanks {
     private int[] ranksByRow = new int[0];
     private int rankCount;
     private boolean hasRowRanks;
+private boolean areCodesRanks;
 
     void rankEntries(StringDictionary dictionary, DictionarySorter sorter) {
         codesByRank = ScratchArrays.ensureLength(codesByRank, dictionary.getEntryCount());
         ranksByCode = ScratchArrays.ensureLength(ranksByCode, dictionary.getEntryCount());
         rankCount = sorter.sortEntries(dictionary, codesByRank, ranksByCode);
-        hasRowRanks = false;
-    }
+        hasRowRanks = false; areCodesRanks = false; }
+
+/// Ranks a dictionary whose entries are distinct and ascending.
+void useCodesAsRanks(int entryCount) {
+if (!areCodesRanks || entryCount != rankCount) {
+codesByRank = ScratchArrays.ensureLength(codesByRank, entryCount);
+ranksByCode = ScratchArrays.ensureLength(ranksByCode, entryCount);
+Arrays.setAll(codesByRank, code -> code);
+Arrays.setAll(ranksByCode, code -> code);
+}
+rankCount = entryCount;
+hasRowRanks = false;
+areCodesRanks = true;
+}
 
     /// Returns the rank of each row of the vector with the ranked dictionary. That of a NULL row is 0.
     ///
     /// The first call computes them, so that they are still in the CPU cache when they are used.
     int[] rankRows(StringVector vector, int rowCount) {
-        if (!hasRowRanks) {
+        if (areCodesRanks && !vector.mayHaveNulls()) { return vector.getCodes(); }
+if (!hasRowRanks) {
             hasRowRanks = true;
             ranksByRow = ScratchArrays.ensureLength(ranksByRow, rowCount);
             computeRowRanks(vector, rowCount);
@@ -42,6 +57,11 @@ final class StringRanks {
             return;
         }
         boolean[] nulls = vector.getNulls();
+if (areCodesRanks) {
+// A merge leaves the codes of unselected rows undefined, so none may serve as an index.
+for (int row = 0; row < rowCount; row++) { ranksByRow[row] = codes[row] & ((nulls[row] ? 1 : 0) - 1); }
+return;
+}
         for (int row = 0; row < rowCount; row++) {
             // Masking the undefined code of a NULL row is cheaper than a branch on its flag.
             int mask = (nulls[row] ? 1 : 0) - 1;
