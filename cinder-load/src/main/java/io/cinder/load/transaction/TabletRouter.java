@@ -50,8 +50,8 @@ private final Set<Long> newPartitionKeys = new HashSet<>();
         this.transactionId = transactionId;
         this.table = table;
         this.registration = registration;
-MetadataClient metadata = context.node().metadata();
-this.chooser = new TabletChooser(transactionId, metadata.getCachedNodes().size(), nodeId -> metadata.findCachedNode(nodeId).filter(node -> node.state() == NodeState.ALIVE).isPresent());
+
+this.chooser = new TabletChooser(transactionId, context.node().metadata().getCachedNodes().size(), context.node().peerHealth()::isHealthy);
     }
 
     /// Completes when the partitions of `segments` exist.
