@@ -106,8 +106,8 @@ class DuckDbComparisonTest {
         for (int load = 0; load < 3; load++) {
             List<List<Object>> rows = generateRows(load * rowsPerLoad, rowsPerLoad);
             cluster.tables.loadRows(name, rows);
-// The first load has a tablet for each bucket, as before an upgrade.
-cluster.tables.shareTablets();
+            // The first load has a tablet for each bucket, as before an upgrade.
+            cluster.tables.shareTablets();
             for (List<Object> row : rows) {
                 oracle.execute("INSERT INTO %s VALUES (%s)"
                         .formatted(

@@ -29,13 +29,15 @@ class HashKeyLookupTest {
     private void loadReceipts() {
         cluster.tables.loadRows(
                 "t",
-                LongStream.range(0, RECEIPT_COUNT).mapToObj(receipt -> List.<Object>of(receipt % 50, receipt, "r" + receipt % 2)).toList());
+                LongStream.range(0, RECEIPT_COUNT)
+                        .mapToObj(receipt -> List.<Object>of(receipt % 50, receipt, "r" + receipt % 2))
+                        .toList());
     }
 
     private void assertThreeCopiesOfReceipts() {
         for (int receipt = 0; receipt < RECEIPT_COUNT; receipt += 149) {
-            assertThat(cluster.queryRows(
-                            "SELECT COUNT(*) FROM t WHERE receipt IN (%d, -1) AND region = 'r%d'".formatted(receipt, receipt % 2)))
+            assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE receipt IN (%d, -1) AND region = 'r%d'"
+                            .formatted(receipt, receipt % 2)))
                     .containsExactly("3");
         }
     }

@@ -90,15 +90,20 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     }
 
     /// Makes later loads write all buckets to one tablet, as finalizing an upgrade does.
-void shareTablets() {
-tables.replaceAll((_, table) -> {
-table.partitions().replaceAll((_, partition) -> new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), true));
-var descriptor = new TableDescriptor(table.descriptor().id(), DATABASE.id(), table.descriptor().definition().shareTablets());
-return new TableSnapshot(descriptor, 1, 1, table.partitions());
-});
-}
+    void shareTablets() {
+        tables.replaceAll((_, table) -> {
+            table.partitions()
+                    .replaceAll((_, partition) ->
+                            new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), true));
+            var descriptor = new TableDescriptor(
+                    table.descriptor().id(),
+                    DATABASE.id(),
+                    table.descriptor().definition().shareTablets());
+            return new TableSnapshot(descriptor, 1, 1, table.partitions());
+        });
+    }
 
-TableSchema getSchema(String tableName) {
+    TableSchema getSchema(String tableName) {
         return tables.get(tableName).descriptor().getSchema();
     }
 
@@ -111,13 +116,11 @@ TableSchema getSchema(String tableName) {
             PartitionSnapshot partition = tables.get(tableName)
                     .partitions()
                     .computeIfAbsent(encoded.partitionKey(), key -> createPartition(key, schema));
-            int tabletIndex = schema.hasSharedTablets() ? Math.floorMod(lastTransactionId, schema.bucketCount()) : encoded.bucketIndex();
-long version = ++partition.tabletVersions()[tabletIndex];
-            segments.get(partition
-                            .descriptor()
-                            .tablets()
-                            .get(tabletIndex)
-                            .id())
+            int tabletIndex = schema.hasSharedTablets()
+                    ? Math.floorMod(lastTransactionId, schema.bucketCount())
+                    : encoded.bucketIndex();
+            long version = ++partition.tabletVersions()[tabletIndex];
+            segments.get(partition.descriptor().tablets().get(tabletIndex).id())
                     .add(Segment.open(new CorruptibleSource(SegmentSource.of(encoded.bytes())))
                             .bindVersion(version, transactionId));
         }
@@ -162,7 +165,7 @@ long version = ++partition.tabletVersions()[tabletIndex];
     }
 
     private PartitionSnapshot createPartition(long key, TableSchema schema) {
-int bucketCount = schema.bucketCount();
+        int bucketCount = schema.bucketCount();
         List<TabletDescriptor> tablets = new ArrayList<>();
         for (int bucket = 0; bucket < bucketCount; bucket++) {
             var tabletId = new TabletId(segments.size());
@@ -175,7 +178,9 @@ int bucketCount = schema.bucketCount();
                     List.of()));
         }
         return new PartitionSnapshot(
-                new PartitionDescriptor(new PartitionId(segments.size()), key, tablets), new long[bucketCount], schema.hasSharedTablets());
+                new PartitionDescriptor(new PartitionId(segments.size()), key, tablets),
+                new long[bucketCount],
+                schema.hasSharedTablets());
     }
 
     /// Flips a bit in the next range that any node reads from a load segment.

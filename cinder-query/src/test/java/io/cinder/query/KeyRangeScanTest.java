@@ -29,7 +29,7 @@ class KeyRangeScanTest {
                 CREATE TABLE t (k INT, id BIGINT, optional INT, wide DECIMAL(30,0), name STRING)
                 DUPLICATE KEY (k, id) DISTRIBUTED BY HASH (id) BUCKETS 1""");
         cluster.tables.shareTablets();
-cluster.tables.loadRows("t", rows);
+        cluster.tables.loadRows("t", rows);
         // Slow workers make a scan add a task, which shares the tablet.
         cluster.processes.forEach(process -> process.setMaxWorkerDelay(Duration.ofMillis(10)));
     }

@@ -109,7 +109,8 @@ final class BacklogRun {
             live.startOpenLoopPushes(
                     LIVE_PUSHES_PER_SECOND,
                     () -> table.prepareCopy(liveBatch, context.database().getAuthorization()));
-            live.startDayQueries(context.options().queriesPerSecond, context.options().dayCount);
+            live.startDayQueries(
+                    context.options().queriesPerSecond, context.options().getDayCount());
             live.runFor(RECOVERY_TIME.multipliedBy(2));
             backlogNanos = System.nanoTime();
             try (var gateways = new TaskGroup()) {

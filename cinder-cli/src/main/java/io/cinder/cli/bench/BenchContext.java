@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /// What a scenario works with, and the steps that several scenarios share.
@@ -92,11 +93,15 @@ record BenchContext(
 
     /// Returns the median latency of `query`, run by one client on each node in turn.
     double measureQueryMillis(SalesTable target, DashboardQuery query) {
+        return measureMedianMillis(
+                "Query " + query, index -> target.sendQuery(query, index, OptionalInt.empty(), options.requestTimeout));
+    }
+
+    double measureMedianMillis(String description, IntFunction<RawResponse> sendRequest) {
         List<RequestSample> samples = new ArrayList<>();
         for (int index = 0; index < QUERY_WARMUP_COUNT + QUERY_REPEAT_COUNT; index++) {
             long startNanos = System.nanoTime();
-            RawResponse response = target.sendQuery(query, index, OptionalInt.empty(), options.requestTimeout)
-                    .requireSuccess("Query " + query);
+            RawResponse response = sendRequest.apply(index).requireSuccess(description);
             samples.add(RequestSample.ofInterval(startNanos, response.endNanos()));
         }
         return new RequestSamples(samples.subList(QUERY_WARMUP_COUNT, samples.size())).getPercentileMillis(50);

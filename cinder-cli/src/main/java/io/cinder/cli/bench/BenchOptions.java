@@ -128,8 +128,9 @@ final class BenchOptions {
     @Option(
             names = "--days",
             paramLabel = "COUNT",
-            description = "Day partitions of each batch in reconnect-burst. Default: ${DEFAULT-VALUE}.")
-    int dayCount = 30;
+            description = "Day partitions over which each batch has late rows; steady: none, reconnect-burst: 30.")
+    @Nullable
+    Integer dayCount;
 
     @Option(
             names = "--slow-ratio",
@@ -152,12 +153,9 @@ final class BenchOptions {
         long maxSize =
                 MAX_BATCH_BYTES / (scenario == Scenario.RECONNECT_BURST ? ReconnectBurstScenario.SIZE_SPREAD : 1);
         checkArgument(size > 0 && size <= maxSize, "--batch-size=%s is outside 1..%s bytes", size, maxSize);
-        checkArgument(
-                sizeSpread == 1 || (sizeSpread > 1 && totalBytes == null),
-                "--size-spread=%s must be at least 1, and excludes --total-size",
-                sizeSpread);
+        checkArgument(sizeSpread >= 1, "--size-spread=%s must be at least 1", sizeSpread);
         checkArgument(gatewayCount > 0, "--gateways=%s is not positive", gatewayCount);
-        checkArgument(dayCount > 0, "--days=%s is not positive", dayCount);
+        checkArgument(dayCount == null || dayCount > 0, "--days=%s is not positive", dayCount);
         checkArgument(slowRatio >= 0 && slowRatio < 1, "--slow-ratio=%s must be at least 0 and below 1", slowRatio);
         checkArgument(coldReplicaCount > 0, "--replicas=%s is not positive", coldReplicaCount);
         checkArgument(getClientCount() > 0, "--clients=%s is not positive", clientCount);
@@ -176,16 +174,17 @@ final class BenchOptions {
     }
 
     SalesTable.Shape getShape() {
-        return getShape(0);
-    }
 
-    SalesTable.Shape getShape(int partitionCount) {
         return new SalesTable.Shape(
                 requireNonNullElse(bucketCount, scenario.bucketCount),
                 format,
                 Math.toIntExact(requireNonNullElse(batchBytes, scenario.batchBytes)),
                 sizeSpread,
-                partitionCount);
+                getDayCount());
+    }
+
+    int getDayCount() {
+        return requireNonNullElse(dayCount, scenario == Scenario.RECONNECT_BURST ? 30 : 0);
     }
 
     int getClientCount() {
@@ -199,7 +198,7 @@ final class BenchOptions {
     OptionalLong getPushCount() {
         return totalBytes == null
                 ? OptionalLong.empty()
-                : OptionalLong.of(Math.ceilDiv(totalBytes, getShape().batchBytes()));
+                : OptionalLong.of(Math.ceilDiv(totalBytes, getShape().getMeanBatchBytes()));
     }
 
     boolean isOpenLoop() {

@@ -41,6 +41,10 @@ public final class ClusterMonitor implements AutoCloseable {
             return getValues("cinder_storage_stored_bytes").sum() / 1e6;
         }
 
+        double getCompactedRowCount() {
+            return getValues("cinder_storage_compacted_rows_total").sum();
+        }
+
         int getMaxSegmentCount() {
             return (int) getValues("cinder_storage_max_segment_count").max().orElseThrow();
         }

@@ -93,7 +93,7 @@ record ReconnectBurstScenario(BenchContext context) {
     /// The first batch creates the partitions, so that both tables have replicas on a node that is killed later.
     private SalesTable createTable(String name) {
         BenchOptions options = context.options();
-        SalesTable table = context.database().createTable(name, options.getShape(options.dayCount), options.seed);
+        SalesTable table = context.database().createTable(name, options.getShape(), options.seed);
         pushCopy(table, table.getGenerator().generateLateBatch(MAX_BODY_COUNT + 1, getMaxBatchBytes()));
         return table;
     }

@@ -4,7 +4,9 @@ import com.google.common.base.CaseFormat;
 import io.cinder.cli.cluster.ProcessStatistics;
 import io.cinder.cli.workload.DashboardQuery;
 import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.SalesGenerator.ReceiptSample;
 import io.cinder.cli.workload.Traffic;
+import java.util.List;
 import java.util.OptionalLong;
 
 /// Load without faults: latency, throughput and CPU cost, then queries and stored bytes of the settled table.
@@ -38,11 +40,27 @@ record SteadyScenario(BenchContext context) {
                 / context.database().getReplicaCount();
         report.addFigure("storedMbPerCopy", storedMegabytes);
         report.addFigure("storedToInputRatio", storedMegabytes / inputMegabytes);
+        report.addFigure(
+                "rewritesPerRow",
+                (after.getCompactedRowCount() - before.getCompactedRowCount())
+                        / context.table().getAcknowledgedTotal().rowCount());
         for (DashboardQuery query : DashboardQuery.values()) {
             report.addFigure(
                     CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, query.name()) + "QueryMs",
                     context.measureQueryMillis(context.table(), query));
         }
+        List<ReceiptSample> receipts = context.table()
+                .getGenerator()
+                .sampleReceipts(traffic.getPushes().getCount());
+        report.addFigure(
+                "receiptLookupMs",
+                context.measureMedianMillis(
+                        "Receipt lookup",
+                        index -> context.table()
+                                .sendReceiptLookup(
+                                        receipts.get(index % receipts.size()),
+                                        index,
+                                        context.options().requestTimeout)));
         context.reportPeakMemory();
     }
 

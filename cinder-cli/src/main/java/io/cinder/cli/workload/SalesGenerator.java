@@ -1,14 +1,17 @@
 package io.cinder.cli.workload;
 
 import static io.cinder.cli.workload.SalesRowWriter.encodeText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.cli.workload.SalesRowWriter.ShortText;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,6 +54,8 @@ public final class SalesGenerator {
 
     /// Native buffers reach a socket without a copy. There are as many as were ever in use at once.
     private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
+
+    public record ReceiptSample(long id, long rowCount) {}
 
     private record Receipt(
             long id,
@@ -107,6 +112,23 @@ public final class SalesGenerator {
         return LAST_SALE_DATE.minusDays(dayIndex).toString();
     }
 
+    /// Returns the first receipt of each source among the first `batchCount` batches. No later batch has its ID.
+    public List<ReceiptSample> sampleReceipts(long batchCount) {
+        return IntStream.range(0, (int) Math.min(batchCount, SOURCE_COUNT))
+                .mapToObj(source -> {
+                    try (SalesBatch batch = generateBatch(source)) {
+                        long id = firstReceiptIds[source];
+                        return new ReceiptSample(
+                                id,
+                                Pattern.compile(Long.toString(id))
+                                        .matcher(UTF_8.decode(batch.getBody()))
+                                        .results()
+                                        .count());
+                    }
+                })
+                .toList();
+    }
+
     /// Returns one batch with the rows of the first `batchCount` batches.
     public SalesBatch concatenateBatches(int batchCount) {
         ByteBuffer body =
@@ -130,7 +152,7 @@ public final class SalesGenerator {
     private void writeBatch(long batchIndex, ByteBuffer body, BatchTotals totals) {
         SplittableRandom random = createRandom(batchIndex);
         int sizeBytes = (int) Math.ceil(batchBytes / Math.pow(sizeSpread, random.nextDouble()));
-        writeRows(batchIndex, random, sizeBytes, _ -> 0, body, totals);
+        writeRows(batchIndex, random, sizeBytes, isPartitioned ? days::drawRank : _ -> 0, body, totals);
     }
 
     private void writeRows(

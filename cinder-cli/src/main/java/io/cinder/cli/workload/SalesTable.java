@@ -34,6 +34,10 @@ public final class SalesTable {
         public Shape(int bucketCount, BodyFormat format, int batchBytes) {
             this(bucketCount, format, batchBytes, 1, 0);
         }
+
+        public long getMeanBatchBytes() {
+            return sizeSpread == 1 ? batchBytes : Math.round(batchBytes * (1 - 1 / sizeSpread) / Math.log(sizeSpread));
+        }
     }
 
     SalesTable(SalesDatabase database, String name, Shape shape, long seed) {
@@ -103,6 +107,18 @@ public final class SalesTable {
             checker.findError(response.parseJson().path("rows"), lowerBound)
                     .ifPresent(error -> database.recordWrongAnswer(
                             "sql=%s, nodeIndex=%d, replica=%s: %s".formatted(sql, nodeIndex, replicaNumber, error)));
+        }
+        return response;
+    }
+
+    /// Looks up the first receipt of a batch that is loaded, by the table's hash key, and checks its row count.
+    public RawResponse sendReceiptLookup(SalesGenerator.ReceiptSample receipt, int nodeIndex, Duration timeout) {
+        String sql = "SELECT sku, quantity, amount FROM %s WHERE receipt_id = %d".formatted(name, receipt.id());
+        RawResponse response =
+                database.getNode(nodeIndex).sendRequest(RawRequest.ofSql(database.getName(), sql), timeout);
+        if (response.hasSucceeded() && response.parseJson().path("rows").size() != receipt.rowCount()) {
+            database.recordWrongAnswer(
+                    "sql=%s, expectedRowCount=%d: %s".formatted(sql, receipt.rowCount(), response.body()));
         }
         return response;
     }

@@ -29,8 +29,8 @@ public final class CatalogState {
     private final StoredCounter objectIds;
     private final StoredCounter version;
 
-/// The log index at which an upgrade shared the tablets of existing tables, or 0.
-private final StoredCounter sharingIndex;
+    /// The log index at which an upgrade shared the tablets of existing tables, or 0.
+    private final StoredCounter sharingIndex;
 
     private final Map<DatabaseId, DatabaseDescriptor> databases = new LinkedHashMap<>();
 
@@ -46,7 +46,7 @@ private final StoredCounter sharingIndex;
         objectIds = store.openCounter("catalogObjectId");
         version = store.openCounter("catalogVersion");
         sharingIndex = store.openCounter("tabletSharingIndex");
-storedDatabases.forEachValue(database -> databases.put(database.id(), database));
+        storedDatabases.forEachValue(database -> databases.put(database.id(), database));
         storedTables.forEachValue(table -> tables.put(table.descriptor().id(), new TableState(table)));
     }
 
@@ -116,17 +116,21 @@ storedDatabases.forEachValue(database -> databases.put(database.id(), database))
     }
 
     /// Lets loads write rows of any bucket to each tablet of the existing tables.
-public void shareTablets() {
-sharingIndex.advanceTo(store.getLogIndex());
-streamTables().forEach(table -> replaceDefinition(table, table.getDescriptor().definition().shareTablets()));
-}
+    public void shareTablets() {
+        sharingIndex.advanceTo(store.getLogIndex());
+        streamTables()
+                .forEach(table -> replaceDefinition(
+                        table, table.getDescriptor().definition().shareTablets()));
+    }
 
-/// Returns false if each tablet of `partition` holds only its own bucket, as in one without a load since the upgrade.
-boolean hasSharedTablets(PartitionState partition) {
-return partition.getTable().getDescriptor().getSchema().hasSharedTablets() && partition.getLastCommitIndex() >= sharingIndex.getValue();
-}
+    /// Returns false if each tablet of `partition` holds only its own bucket, as in one without a load since the
+    /// upgrade.
+    boolean hasSharedTablets(PartitionState partition) {
+        return partition.getTable().getDescriptor().getSchema().hasSharedTablets()
+                && partition.getLastCommitIndex() >= sharingIndex.getValue();
+    }
 
-void markTableDropped(TableState table) {
+    void markTableDropped(TableState table) {
         updateTable(table, table.getStored().markDropped());
         advanceVersion();
     }

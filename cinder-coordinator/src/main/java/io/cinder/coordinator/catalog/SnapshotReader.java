@@ -60,7 +60,8 @@ public final class SnapshotReader {
                 .map(partition -> new ReadSnapshot.PartitionDelta(
                         partition.getKey(),
                         partition.getStored().layoutIndex() > knownIndex ? partition.toDescriptor() : null,
-                        partition.copyTabletVersions(), catalog.hasSharedTablets(partition)))
+                        partition.copyTabletVersions(),
+                        catalog.hasSharedTablets(partition)))
                 .toList();
         return new ReadSnapshot.TableDelta(table.getId(), table.getLayoutVersion(), remainingIds, changes);
     }

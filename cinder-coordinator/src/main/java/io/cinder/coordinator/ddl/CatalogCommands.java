@@ -1,6 +1,5 @@
 package io.cinder.coordinator.ddl;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -22,6 +21,7 @@ import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import java.util.List;
@@ -107,11 +107,11 @@ public final class CatalogCommands {
     }
 
     private TableDefinition selectLayout(TableDefinition requested) {
-int featureLevel = catalog.getCatalog().featureLevel();
-return featureLevel >= FeatureLevel.LEVEL_2 ? requested.shareTablets() : requested;
-}
+        int featureLevel = catalog.getCatalog().featureLevel();
+        return featureLevel >= FeatureLevel.LEVEL_2 ? requested.shareTablets() : requested;
+    }
 
-private void dropTable(DropTable command) {
+    private void dropTable(DropTable command) {
         if (!command.ifExists()
                 || findTable(command.databaseName(), command.tableName()).isPresent()) {
             TableState table = getTable(command.databaseName(), command.tableName());

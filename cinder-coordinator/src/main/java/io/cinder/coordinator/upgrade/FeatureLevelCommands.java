@@ -46,7 +46,7 @@ public final class FeatureLevelCommands {
         }
         store.setFeatureLevel(command.featureLevel());
         catalog.shareTablets();
-// Nodes learn the level with the catalog.
+        // Nodes learn the level with the catalog.
         catalog.advanceVersion();
     }
 }

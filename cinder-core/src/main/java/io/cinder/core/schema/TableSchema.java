@@ -19,7 +19,8 @@ public record TableSchema(
         List<Integer> sortColumnIds,
         List<Integer> hashColumnIds,
         int bucketCount,
-        @Nullable Partitioning partitioning, boolean hasSharedTablets) {
+        @Nullable Partitioning partitioning,
+        boolean hasSharedTablets) {
     public TableSchema {
         columns = List.copyOf(columns);
         sortColumnIds = List.copyOf(sortColumnIds);
@@ -27,15 +28,21 @@ public record TableSchema(
     }
 
     /// Creates a schema in which each bucket has its own tablet.
-public TableSchema(int version, List<Column> columns, List<Integer> sortColumnIds, List<Integer> hashColumnIds, int bucketCount, @Nullable Partitioning partitioning) {
-this(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, false);
-}
+    public TableSchema(
+            int version,
+            List<Column> columns,
+            List<Integer> sortColumnIds,
+            List<Integer> hashColumnIds,
+            int bucketCount,
+            @Nullable Partitioning partitioning) {
+        this(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, false);
+    }
 
-public TableSchema withSharedTablets(boolean isShared) {
-return new TableSchema(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, isShared);
-}
+    public TableSchema withSharedTablets(boolean isShared) {
+        return new TableSchema(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, isShared);
+    }
 
-public int getColumnIndex(int columnId) {
+    public int getColumnIndex(int columnId) {
         for (int index = 0; index < columns.size(); index++) {
             if (columns.get(index).id() == columnId) {
                 return index;
@@ -70,12 +77,19 @@ public int getColumnIndex(int columnId) {
 
     /// Returns the same columns under a later version, which leaves `count` column IDs unused.
     public TableSchema skipVersions(int count) {
-        return new TableSchema(version + count, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, hasSharedTablets);
+        return new TableSchema(
+                version + count, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, hasSharedTablets);
     }
 
     private TableSchema createNextVersion(Stream<Column> newColumns) {
         return new TableSchema(
-                version + 1, newColumns.toList(), sortColumnIds, hashColumnIds, bucketCount, partitioning, hasSharedTablets);
+                version + 1,
+                newColumns.toList(),
+                sortColumnIds,
+                hashColumnIds,
+                bucketCount,
+                partitioning,
+                hasSharedTablets);
     }
 
     public List<DataType> getColumnTypes() {

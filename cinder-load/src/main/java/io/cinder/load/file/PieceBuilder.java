@@ -1,11 +1,11 @@
 package io.cinder.load.file;
 
-import com.google.common.hash.Hashing;
-import io.cinder.protocol.fileload.FileSplit;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.load.pipeline.TaskWorkspace;
+import io.cinder.protocol.fileload.FileSplit;
 import io.cinder.protocol.fileload.PieceId;
 import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.storage.segment.EncodedSegment;
@@ -26,7 +26,7 @@ import java.util.TreeSet;
 /// A chunk may have only a few rows for each tablet. Merging them here, once, spares every replica a merge pass.
 final class PieceBuilder {
     /// A replica merges pieces of this size in one pass, so a larger segment needs no merge here.
-private static final int TARGET_PIECE_BYTES = 256 << 10;
+    private static final int TARGET_PIECE_BYTES = 256 << 10;
 
     private static final int MAX_FAN_IN = 128;
 
@@ -43,10 +43,15 @@ private static final int TARGET_PIECE_BYTES = 256 << 10;
     private long bufferedBytes;
 
     /// The shared tablet for the buffered segments. It changes with each buffer, so a large split fills several.
-private int sharedTabletIndex;
+    private int sharedTabletIndex;
 
-PieceBuilder(long attemptId, FileSplit split, TableSchema schema, SegmentArena arena) {
-this.sharedTabletIndex = Hashing.murmur3_32_fixed().newHasher().putUnencodedChars(split.files().getFirst().source().uri()).putLong(split.startOffset()).hash().asInt();
+    PieceBuilder(long attemptId, FileSplit split, TableSchema schema, SegmentArena arena) {
+        this.sharedTabletIndex = Hashing.murmur3_32_fixed()
+                .newHasher()
+                .putUnencodedChars(split.files().getFirst().source().uri())
+                .putLong(split.startOffset())
+                .hash()
+                .asInt();
         this.attemptId = attemptId;
         this.schema = schema;
         this.arena = arena;
@@ -55,14 +60,14 @@ this.sharedTabletIndex = Hashing.murmur3_32_fixed().newHasher().putUnencodedChar
     void addSegments(List<EncodedSegment> segments) {
         if (bufferedBytes == 0) {
             arena.reset();
-sharedTabletIndex = Math.floorMod(sharedTabletIndex + 1, schema.bucketCount());
+            sharedTabletIndex = Math.floorMod(sharedTabletIndex + 1, schema.bucketCount());
         }
         for (EncodedSegment segment : segments) {
-int tabletIndex = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS ? sharedTabletIndex : segment.bucketIndex();
-segmentsByBucket
+            int tabletIndex =
+                    segment.bucketIndex() == EncodedSegment.ALL_BUCKETS ? sharedTabletIndex : segment.bucketIndex();
+            segmentsByBucket
                     .computeIfAbsent(
-                            new PieceId(attemptId, segment.partitionKey(), tabletIndex, 0),
-                            _ -> new ArrayDeque<>())
+                            new PieceId(attemptId, segment.partitionKey(), tabletIndex, 0), _ -> new ArrayDeque<>())
                     .add(arena.addSegment(segment.bytes()));
             partitionKeys.add(segment.partitionKey());
             bufferedBytes += SEGMENT_OVERHEAD_BYTES + segment.bytes().remaining();

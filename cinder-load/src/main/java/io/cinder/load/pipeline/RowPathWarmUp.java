@@ -1,7 +1,5 @@
 package io.cinder.load.pipeline;
 
-import io.cinder.core.schema.PartitionUnit;
-import io.cinder.core.schema.Partitioning;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,8 @@ import com.sun.management.ThreadMXBean;
 import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
@@ -56,7 +56,9 @@ public final class RowPathWarmUp {
                     new Column(7, "kind", DataType.STRING, true)),
             List.of(1, 2, 3),
             List.of(0),
-            8, new Partitioning(4, PartitionUnit.DAY), /* hasSharedTablets= */ true);
+            8,
+            new Partitioning(4, PartitionUnit.DAY),
+            /* hasSharedTablets= */ true);
 
     private final InputOptions options = InputOptions.parse(Map.of(), InputDialect.NATIVE);
     private final RowEncoder encoder =

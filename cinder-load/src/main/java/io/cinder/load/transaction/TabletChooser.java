@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 /// event loop.
 ///
 /// Loaders concentrate on a window of one tablet per node, so that merges are wide and few rows are unmerged, whatever
-/// the bucket count. They agree on it without messages, because it follows from the transaction ID. It moves through the
+/// the bucket count. They agree on it without messages, because it follows from the transaction ID. It moves through
+/// the
 /// partition, so that tablets stay small enough to move between nodes.
 final class TabletChooser {
     /// About 10 GB of segments from pushes of 1 to 50 MB.
@@ -47,7 +48,8 @@ final class TabletChooser {
         int windowSize = Math.clamp(nodeCount, 1, tablets.size());
         long windowStart = transactionId.value() / TRANSACTIONS_PER_TABLET / windowSize * windowSize;
         // Hashed, because a table may get every second ID.
-        long firstOffset = Hashing.murmur3_32_fixed().hashLong(transactionId.value()).padToLong();
+        long firstOffset =
+                Hashing.murmur3_32_fixed().hashLong(transactionId.value()).padToLong();
         TabletDescriptor cheapest = tablets.getFirst();
         int minCost = Integer.MAX_VALUE;
         for (int step = 0; step < windowSize && minCost > 0; step++) {

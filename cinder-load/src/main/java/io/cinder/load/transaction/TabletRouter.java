@@ -1,7 +1,5 @@
 package io.cinder.load.transaction;
 
-import io.cinder.protocol.membership.NodeState;
-import io.cinder.protocol.metadata.MetadataClient;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -37,7 +35,7 @@ final class TabletRouter {
     private final TableSnapshot table;
     private final TransactionRegistration registration;
     private final TabletChooser chooser;
-private final Set<Long> newPartitionKeys = new HashSet<>();
+    private final Set<Long> newPartitionKeys = new HashSet<>();
     private final Map<Long, PartitionDescriptor> newPartitions = new HashMap<>();
     private final Map<TabletId, TabletPart> parts = new TreeMap<>();
 
@@ -51,7 +49,10 @@ private final Set<Long> newPartitionKeys = new HashSet<>();
         this.table = table;
         this.registration = registration;
 
-this.chooser = new TabletChooser(transactionId, context.node().metadata().getCachedNodes().size(), context.node().peerHealth()::isHealthy);
+        this.chooser = new TabletChooser(
+                transactionId,
+                context.node().metadata().getCachedNodes().size(),
+                context.node().peerHealth()::isHealthy);
     }
 
     /// Completes when the partitions of `segments` exist.
@@ -89,7 +90,9 @@ this.chooser = new TabletChooser(transactionId, context.node().metadata().getCac
         Map<TabletPart, List<Prepare.PendingSegment>> segmentsByPart = new LinkedHashMap<>();
         for (EncodedSegment segment : segments) {
             PartitionDescriptor partition = requireNonNull(findPartition(segment.partitionKey()));
-TabletDescriptor tablet = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS ? chooser.chooseTablet(partition) : partition.tablets().get(segment.bucketIndex());
+            TabletDescriptor tablet = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS
+                    ? chooser.chooseTablet(partition)
+                    : partition.tablets().get(segment.bucketIndex());
             TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
             segmentsByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(part.addSegment(segment));
         }

@@ -23,14 +23,18 @@ class TabletChooserTest {
 
     @Test
     void spreadsEverySecondTransactionEvenlyOverOneTabletPerNode() {
-        Multiset<TabletDescriptor> choices = chooseTablets(LongStream.range(0, 24_000).map(id -> 2 * id), _ -> true);
+        Multiset<TabletDescriptor> choices =
+                chooseTablets(LongStream.range(0, 24_000).map(id -> 2 * id), _ -> true);
 
-        assertThat(choices.elementSet()).hasSize(NODE_COUNT).allMatch(tablet -> Math.abs(choices.count(tablet) - 1_000) < 150);
+        assertThat(choices.elementSet())
+                .hasSize(NODE_COUNT)
+                .allMatch(tablet -> Math.abs(choices.count(tablet) - 1_000) < 150);
     }
 
     @Test
     void reachesEveryTabletOverTime() {
-        assertThat(chooseTablets(LongStream.range(0, 50_000).map(id -> 100 * id), _ -> true).elementSet())
+        assertThat(chooseTablets(LongStream.range(0, 50_000).map(id -> 100 * id), _ -> true)
+                        .elementSet())
                 .hasSameSizeAs(partition.tablets());
     }
 
@@ -66,7 +70,9 @@ class TabletChooserTest {
                 IntStream.range(0, 1024)
                         .mapToObj(bucket -> new TabletDescriptor(
                                 new TabletId(1024L * index + bucket),
-                                IntStream.range(0, 3).mapToObj(replica -> new NodeId((index + bucket + replica) % NODE_COUNT)).toList(),
+                                IntStream.range(0, 3)
+                                        .mapToObj(replica -> new NodeId((index + bucket + replica) % NODE_COUNT))
+                                        .toList(),
                                 List.of()))
                         .toList());
     }

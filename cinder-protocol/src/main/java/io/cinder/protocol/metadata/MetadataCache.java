@@ -109,7 +109,9 @@ record MetadataCache(
             PartitionDescriptor descriptor = Objects.requireNonNullElseGet(
                     change.descriptor(),
                     () -> requireNonNull(known.get(change.key())).descriptor());
-            merged.put(change.key(), new PartitionSnapshot(descriptor, change.tabletVersions(), change.hasSharedTablets()));
+            merged.put(
+                    change.key(),
+                    new PartitionSnapshot(descriptor, change.tabletVersions(), change.hasSharedTablets()));
         }
         return Collections.unmodifiableNavigableMap(merged);
     }

@@ -35,5 +35,6 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
             List<PartitionDelta> changedPartitions) {}
 
     /// @param descriptor null if only the versions changed
-    public record PartitionDelta(long key, @Nullable PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets) {}
+    public record PartitionDelta(
+            long key, @Nullable PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets) {}
 }

@@ -15,15 +15,16 @@ import java.util.Optional;
 public record TableDefinition(String name, TableSchema schema, int replicaCount, Map<String, String> properties) {
     public static final String TIME_ZONE_PROPERTY = "time_zone";
     public static final String SHARED_TABLETS_PROPERTY = "shared_tablets";
-public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
+    public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
 
-    /// Returns the definition for feature level 2, at which tablets are shared unless the table's property says otherwise.
-public TableDefinition shareTablets() {
-boolean isShared = Boolean.parseBoolean(properties.getOrDefault(SHARED_TABLETS_PROPERTY, "true"));
-return new TableDefinition(name, schema.withSharedTablets(isShared), replicaCount, properties);
-}
+    /// Returns the definition for feature level 2, at which tablets are shared unless the table's property says
+    /// otherwise.
+    public TableDefinition shareTablets() {
+        boolean isShared = Boolean.parseBoolean(properties.getOrDefault(SHARED_TABLETS_PROPERTY, "true"));
+        return new TableDefinition(name, schema.withSharedTablets(isShared), replicaCount, properties);
+    }
 
-/// Returns the zone to which input values with a UTC offset are converted.
+    /// Returns the zone to which input values with a UTC offset are converted.
     public ZoneId getTimeZone() {
         return ZoneId.of(properties.getOrDefault(TIME_ZONE_PROPERTY, "UTC"));
     }

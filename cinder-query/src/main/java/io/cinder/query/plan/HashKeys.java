@@ -20,7 +20,8 @@ public final class HashKeys {
         List<List<Object>> valuesByColumn = new ArrayList<>();
         long keyCount = 1;
         for (int columnId : hashColumnIds) {
-            List<Object> points = scan.findRange(columnId).map(ColumnRange::points).orElse(List.of());
+            List<Object> points =
+                    scan.findRange(columnId).map(ColumnRange::points).orElse(List.of());
             keyCount *= points.size();
             if (keyCount == 0 || keyCount > MAX_KEY_COUNT) {
                 return Optional.empty();

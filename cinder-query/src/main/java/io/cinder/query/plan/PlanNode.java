@@ -1,12 +1,12 @@
 package io.cinder.query.plan;
 
-import java.util.Optional;
 import com.google.common.collect.Lists;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Expression;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /// One step of a physical plan. Immutable. Expressions refer to the columns of the step's input.
@@ -19,19 +19,26 @@ public sealed interface PlanNode {
         /// The hidden column with the transaction that loaded each row.
         public static final Column TRANSACTION_COLUMN = new Column(-2, "_txn_id", DataType.BIGINT, false);
 
-/// Returns the values to which the conditions restrict a column of the table.
-public Optional<ColumnRange> findRange(int columnId) { return ColumnRange.deriveRange(conditions, findColumnIndex(columnId)); }
+        /// Returns the values to which the conditions restrict a column of the table.
+        public Optional<ColumnRange> findRange(int columnId) {
+            return ColumnRange.deriveRange(conditions, findColumnIndex(columnId));
+        }
 
-/// Returns -1 for a column that the scan does not read.
-int findColumnIndex(int columnId) { return Lists.transform(columns, Column::id).indexOf(columnId); }
-}
+        /// Returns -1 for a column that the scan does not read.
+        int findColumnIndex(int columnId) {
+            return Lists.transform(columns, Column::id).indexOf(columnId);
+        }
+    }
 
     /// Runs `fragment`, a chain of steps over a [TabletScan], on disjoint sets of tablets and concatenates the results.
     @TypeId(2)
     record Gather(String tableName, PlanNode fragment) implements PlanNode {
-        public TabletScan getScan() { return findScan(fragment); }
+        public TabletScan getScan() {
+            return findScan(fragment);
+        }
 
-public static TabletScan findScan(PlanNode fragment) { PlanNode node = fragment;
+        public static TabletScan findScan(PlanNode fragment) {
+            PlanNode node = fragment;
             while (!(node instanceof TabletScan scan)) {
                 node = node.getInputs().getFirst();
             }

@@ -1,8 +1,8 @@
 package io.cinder.query.routing;
 
-import io.cinder.query.scan.ScanRequest;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.query.scan.ScanRequest;
 import java.util.List;
 
 /// A tablet to read, at its version in the query's snapshot.

@@ -1,36 +1,30 @@
 package io.cinder.query.routing;
 
-import java.util.BitSet;
-import java.util.Arrays;
-import io.cinder.query.plan.HashKeys;
-import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Partitioning;
-import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.Values;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.query.plan.ColumnRange;
+import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Casts;
-import io.cinder.sql.expression.Vectors;
 import io.cinder.storage.segment.BucketFunction;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Prunes partitions and buckets.
 public final class TabletSelector {
-    
 
     private TabletSelector() {}
 
@@ -46,17 +40,21 @@ public final class TabletSelector {
                     "replica=%d does not exist: table '%s' has replicaCount=%d"
                             .formatted(replicaNumber, definition.name(), definition.replicaCount()));
         }
-        long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds()).orElse(null);
+        long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds())
+                .orElse(null);
         List<ScanTarget> targets = new ArrayList<>();
         for (PartitionSnapshot partition : selectPartitions(table, scan)) {
             int bucketCount = partition.tabletVersions().length;
-BitSet buckets = selectBuckets(hashes, bucketCount);
-for (int bucket = 0; bucket < bucketCount; bucket++) {
-                if (partition.tabletVersions()[bucket] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) { TabletDescriptor tablet = partition.descriptor().tablets().get(bucket); List<NodeId> nodeIds = tablet.replicaNodeIds();
+            BitSet buckets = selectBuckets(hashes, bucketCount);
+            for (int bucket = 0; bucket < bucketCount; bucket++) {
+                if (partition.tabletVersions()[bucket] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) {
+                    TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
+                    List<NodeId> nodeIds = tablet.replicaNodeIds();
                     targets.add(new ScanTarget(
                             tablet.id(),
                             partition.tabletVersions()[bucket],
-                            replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)), /* excludesOwnBucket= */ !buckets.get(bucket)));
+                            replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)),
+                            /* excludesOwnBucket= */ !buckets.get(bucket)));
                 }
             }
         }
@@ -83,9 +81,13 @@ for (int bucket = 0; bucket < bucketCount; bucket++) {
                 partitioning.unit().getPeriodStart((LocalDateTime) Casts.castValue(value, DataType.DATETIME)));
     }
 
-private static BitSet selectBuckets(long @Nullable [] hashes, int bucketCount) {
-var buckets = new BitSet();
-if (hashes == null) { buckets.set(0, bucketCount); } else { Arrays.stream(hashes).forEach(hash -> buckets.set(BucketFunction.scaleHash(hash, bucketCount))); }
-return buckets;
-}
+    private static BitSet selectBuckets(long @Nullable [] hashes, int bucketCount) {
+        var buckets = new BitSet();
+        if (hashes == null) {
+            buckets.set(0, bucketCount);
+        } else {
+            Arrays.stream(hashes).forEach(hash -> buckets.set(BucketFunction.scaleHash(hash, bucketCount)));
+        }
+        return buckets;
+    }
 }

@@ -1,6 +1,5 @@
 package io.cinder.query.scan;
 
-import io.cinder.core.id.TabletId;
 import io.cinder.storage.replica.TabletSnapshot;
 
 /// A tablet of a scan, at the requested version.

@@ -1,9 +1,9 @@
 package io.cinder.query.scan;
 
-import java.util.BitSet;
 import io.cinder.core.error.CinderException;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /// a scan of one large tablet is parallel too.
 final class RowGroupQueue {
     private final ChunkCache cache;
-private final RowGroupSelector selector;
+    private final RowGroupSelector selector;
     private final List<Tablet> tablets;
     private final AtomicInteger nextTabletIndex = new AtomicInteger();
 
     record RowGroup(TabletSnapshot snapshot, SegmentSelection selection, CachedSegment segment, int index) {}
 
     RowGroupQueue(List<OpenTablet> openTablets, ChunkCache cache, RowGroupSelector selector) {
-this.selector = selector;
+        this.selector = selector;
         this.cache = cache;
         tablets = openTablets.stream().map(Tablet::new).toList();
     }
@@ -54,7 +54,8 @@ this.selector = selector;
         private final OpenTablet source;
         private @Nullable List<SegmentSelection> selections;
         private List<CachedSegment> segments = List.of();
-        private int segmentIndex = -1; private BitSet remainingRowGroups = new BitSet();
+        private int segmentIndex = -1;
+        private BitSet remainingRowGroups = new BitSet();
         private volatile boolean isExhausted;
 
         Tablet(OpenTablet source) {
@@ -67,19 +68,27 @@ this.selector = selector;
                 segments = cache.openTablet(source.request().tabletId(), selections);
             }
             while (remainingRowGroups.isEmpty()) {
-if (segmentIndex + 1 == selections.size()) { isExhausted = true; return null; }
-remainingRowGroups = selectRowGroups(selections.get(++segmentIndex));
-}
-int rowGroupIndex = remainingRowGroups.nextSetBit(0);
-remainingRowGroups.clear(rowGroupIndex);
-return new RowGroup(source.snapshot(), selections.get(segmentIndex), segments.get(segmentIndex), rowGroupIndex);
-}
+                if (segmentIndex + 1 == selections.size()) {
+                    isExhausted = true;
+                    return null;
+                }
+                remainingRowGroups = selectRowGroups(selections.get(++segmentIndex));
+            }
+            int rowGroupIndex = remainingRowGroups.nextSetBit(0);
+            remainingRowGroups.clear(rowGroupIndex);
+            return new RowGroup(
+                    source.snapshot(), selections.get(segmentIndex), segments.get(segmentIndex), rowGroupIndex);
+        }
 
-private BitSet selectRowGroups(SegmentSelection selection) {
-try { return selector.selectRowGroups(selection.segment(), source.request()); } catch (CinderException failure) {
-if (TabletSnapshot.isDamage(failure)) { source.snapshot().reportCorruption(selection); }
-throw failure;
-}
-}
+        private BitSet selectRowGroups(SegmentSelection selection) {
+            try {
+                return selector.selectRowGroups(selection.segment(), source.request());
+            } catch (CinderException failure) {
+                if (TabletSnapshot.isDamage(failure)) {
+                    source.snapshot().reportCorruption(selection);
+                }
+                throw failure;
+            }
+        }
     }
 }

@@ -32,7 +32,8 @@ final class RowGroupSelector {
         BitSet rowGroups = segment.selectRowGroups(ranges);
         if (!rowGroups.isEmpty()) {
             hashesByColumnIds
-                    .computeIfAbsent(segment.getIndexedColumnIds(), columnIds -> HashKeys.computeHashes(scan, columnIds))
+                    .computeIfAbsent(
+                            segment.getIndexedColumnIds(), columnIds -> HashKeys.computeHashes(scan, columnIds))
                     .ifPresent(hashes -> rowGroups.and(segment.readRowGroupsWithHashes(hashes)));
         }
         return rowGroups;

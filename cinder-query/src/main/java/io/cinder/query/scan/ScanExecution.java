@@ -1,6 +1,5 @@
 package io.cinder.query.scan;
 
-import io.cinder.query.plan.PlanNode;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -10,6 +9,7 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
+import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
 import java.nio.ByteBuffer;
@@ -73,7 +73,8 @@ final class ScanExecution {
                         .toList())
                 .thenCompose(_ -> {
                     checkOpen();
-                    rowGroups = new RowGroupQueue(tablets, cache, new RowGroupSelector(PlanNode.Gather.findScan(request.fragment())));
+                    rowGroups = new RowGroupQueue(
+                            tablets, cache, new RowGroupSelector(PlanNode.Gather.findScan(request.fragment())));
                     tasks.add(createTask());
                     return computePage(request.maxPageBytes());
                 });

@@ -20,8 +20,9 @@ public sealed interface ScanRequest extends Message {
         return TrafficClass.DATA;
     }
 
-    /// @param excludesOwnBucket no row of the tablet's own bucket matches, so only its segments with other buckets are read
-record TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket) {}
+    /// @param excludesOwnBucket no row of the tablet's own bucket matches, so only its segments with other buckets are
+    /// read
+    record TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket) {}
 
     /// @param scanId chosen at random by the caller
     /// @param clusterEpoch the epoch of the versions, which a recovered cluster assigns again to other rows

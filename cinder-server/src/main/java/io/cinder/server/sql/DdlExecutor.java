@@ -41,7 +41,9 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                 new CreateTable(
                         requestId,
                         authorizeTable(create.table(), context),
-                        TableProperties.createDefinition(create, context.takeSnapshot(List.of()).catalog().featureLevel()),
+                        TableProperties.createDefinition(
+                                create,
+                                context.takeSnapshot(List.of()).catalog().featureLevel()),
                         create.ifNotExists());
             case DdlStatement.CreateTableLike create ->
                 new CreateTable(

@@ -1,11 +1,11 @@
 package io.cinder.server.sql;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.sql.statement.CreateTableFormatter;
@@ -28,7 +28,10 @@ final class TableProperties {
     private static final String DEFAULT_REPLICA_COUNT = "3";
 
     private static final List<String> STORED_KEYS = List.of(
-            TableDefinition.TIME_ZONE_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY, TableDefinition.SHARED_TABLETS_PROPERTY, PartitionTtl.PROPERTY);
+            TableDefinition.TIME_ZONE_PROPERTY,
+            TableDefinition.LABEL_RETENTION_PROPERTY,
+            TableDefinition.SHARED_TABLETS_PROPERTY,
+            PartitionTtl.PROPERTY);
 
     private TableProperties() {}
 
@@ -45,7 +48,7 @@ final class TableProperties {
                             .formatted(unsupportedKeys, REPLICATION_NUM, String.join(", ", STORED_KEYS)));
         }
         checkDistribution(statement.schema(), properties, featureLevel);
-properties.putAll(statement.comments());
+        properties.putAll(statement.comments());
         TableSchema schema = normalizeDefaults(statement.schema(), parseTimeZone(properties));
         return new TableDefinition(statement.table().name(), schema, replicaCount, properties);
     }
@@ -57,15 +60,20 @@ properties.putAll(statement.comments());
     }
 
     private static void checkDistribution(TableSchema schema, Map<String, String> properties, int featureLevel) {
-boolean isRandom = schema.hashColumnIds().isEmpty();
-if (isRandom) { FeatureLevel.checkEnabled(featureLevel, FeatureLevel.LEVEL_2, "DISTRIBUTED BY RANDOM"); }
-String value = properties.getOrDefault(TableDefinition.SHARED_TABLETS_PROPERTY, "true");
-if (!value.equalsIgnoreCase("true") && (isRandom || !value.equalsIgnoreCase("false"))) {
-throw new CinderException(ErrorCode.INVALID_ARGUMENT, "Property shared_tablets must be true, or false with DISTRIBUTED BY HASH, but is '%s'".formatted(value));
-}
-}
+        boolean isRandom = schema.hashColumnIds().isEmpty();
+        if (isRandom) {
+            FeatureLevel.checkEnabled(featureLevel, FeatureLevel.LEVEL_2, "DISTRIBUTED BY RANDOM");
+        }
+        String value = properties.getOrDefault(TableDefinition.SHARED_TABLETS_PROPERTY, "true");
+        if (!value.equalsIgnoreCase("true") && (isRandom || !value.equalsIgnoreCase("false"))) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Property shared_tablets must be true, or false with DISTRIBUTED BY HASH, but is '%s'"
+                            .formatted(value));
+        }
+    }
 
-private static ZoneId parseTimeZone(Map<String, String> properties) {
+    private static ZoneId parseTimeZone(Map<String, String> properties) {
         try {
             return ZoneId.of(properties.getOrDefault(TableDefinition.TIME_ZONE_PROPERTY, "UTC"));
         } catch (DateTimeException failure) {

@@ -175,7 +175,11 @@ final class TableAdministrator {
         return cluster.callLeader(new CreateTable(
                         cluster.createRequestId(),
                         Workload.DATABASE,
-                        new TableDefinition(name, schema, REPLICA_COUNT, Map.of(TableDefinition.SHARED_TABLETS_PROPERTY, String.valueOf(random.nextBoolean()))),
+                        new TableDefinition(
+                                name,
+                                schema,
+                                REPLICA_COUNT,
+                                Map.of(TableDefinition.SHARED_TABLETS_PROPERTY, String.valueOf(random.nextBoolean()))),
                         false))
                 .thenCompose(_ -> readCatalog())
                 .thenApply(catalog -> catalog.getTable(Workload.DATABASE, name));

@@ -33,9 +33,10 @@ public final class CreateTableFormatter {
                             partitioning.unit().name().toLowerCase(Locale.ROOT),
                             formatColumnName(schema, partitioning.columnId())));
         }
-        String distribution = schema.hashColumnIds().isEmpty() ? "RANDOM" : "HASH " + formatColumnNames(schema, schema.hashColumnIds());
-lines.add("DISTRIBUTED BY " + distribution + " BUCKETS "
-                + schema.bucketCount());
+        String distribution = schema.hashColumnIds().isEmpty()
+                ? "RANDOM"
+                : "HASH " + formatColumnNames(schema, schema.hashColumnIds());
+        lines.add("DISTRIBUTED BY " + distribution + " BUCKETS " + schema.bucketCount());
         lines.add("PROPERTIES "
                 + formatBlock(new TreeMap<>(properties)
                         .entrySet().stream()

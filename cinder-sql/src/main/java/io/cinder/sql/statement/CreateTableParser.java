@@ -159,7 +159,12 @@ final class CreateTableParser {
     }
 
     private void parseDistribution() {
-        if (tokens.accept("RANDOM")) { hashColumnIds = List.of(); } else { tokens.expect("HASH"); hashColumnIds = parseColumnIds("DISTRIBUTED BY"); }
+        if (tokens.accept("RANDOM")) {
+            hashColumnIds = List.of();
+        } else {
+            tokens.expect("HASH");
+            hashColumnIds = parseColumnIds("DISTRIBUTED BY");
+        }
         if (tokens.accept("BUCKETS") && !tokens.accept("AUTO")) {
             bucketCount = tokens.parseInteger();
         }

@@ -1,11 +1,10 @@
 package io.cinder.storage.segment;
 
-import java.util.Arrays;
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /// Turns a batch of rows into one load segment per tablet. Holds scratch memory; one thread at a time may use it.
@@ -23,9 +22,13 @@ public final class BatchEncoder {
     /// Partitions, buckets, sorts and encodes `batch`, which has the columns of `schema`.
     public List<EncodedSegment> encodeBatch(TableSchema schema, ColumnBatch batch) {
         int rowCount = batch.getRowCount();
-        
+
         groups = ScratchArrays.ensureLength(groups, rowCount);
-        if (schema.hasSharedTablets()) { Arrays.fill(groups, 0, rowCount, 0); } else { BucketFunction.computeBuckets(schema, batch, groups); }
+        if (schema.hasSharedTablets()) {
+            Arrays.fill(groups, 0, rowCount, 0);
+        } else {
+            BucketFunction.computeBuckets(schema, batch, groups);
+        }
         PartitionIndexer partitions = new PartitionIndexer();
         partitions.addPartitionOffsets(schema, batch, groups);
 
@@ -34,12 +37,16 @@ public final class BatchEncoder {
             rowOrder[row] = row;
         }
         // The tablet leads the key, so one sort both groups and orders the rows.
-        SortedBatch sorted =
-                sorter.sortRows(schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)), rowOrder, rowCount, _ -> false);
+        SortedBatch sorted = sorter.sortRows(
+                schema, batch, List.of(KeyField.Offset.ofSigned(groups, rowCount)), rowOrder, rowCount, _ -> false);
         List<List<RowGroup>> tablets = splitByTablet(sorted);
         List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
         tablets.forEach(allRowGroups::addAll);
-        writer.encodeRowGroups(schema, sorted, allRowGroups, columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
+        writer.encodeRowGroups(
+                schema,
+                sorted,
+                allRowGroups,
+                columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
         List<EncodedSegment> segments = new ArrayList<>(tablets.size());
         for (List<RowGroup> rowGroups : tablets) {
             segments.add(assembleSegment(schema, sorted, partitions, rowGroups));
@@ -74,7 +81,8 @@ public final class BatchEncoder {
         return low;
     }
 
-    private EncodedSegment assembleSegment(TableSchema schema, SortedBatch sorted, PartitionIndexer partitions, List<RowGroup> rowGroups) {
+    private EncodedSegment assembleSegment(
+            TableSchema schema, SortedBatch sorted, PartitionIndexer partitions, List<RowGroup> rowGroups) {
         writer.startSegment();
         rowGroups.forEach(rowGroup -> writer.writeRowGroup(schema, sorted, rowGroup));
         writer.finishSegment(schema, schema.columns(), List.of());

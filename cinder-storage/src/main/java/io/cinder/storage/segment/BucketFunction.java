@@ -23,33 +23,33 @@ public final class BucketFunction {
 
     private BucketFunction() {}
 
-/// Returns the hash of the rows whose hash columns have these types and values.
-public static long computeHash(List<DataType> types, List<? extends @Nullable Object> values) {
-ColumnBatch row = ColumnBatch.create(types, 1);
-row.addRow(values);
-long[] hashes = new long[1];
-row.getVectors().forEach(vector -> absorbColumn(vector, 1, hashes));
-return hashes[0];
-}
+    /// Returns the hash of the rows whose hash columns have these types and values.
+    public static long computeHash(List<DataType> types, List<? extends @Nullable Object> values) {
+        ColumnBatch row = ColumnBatch.create(types, 1);
+        row.addRow(values);
+        long[] hashes = new long[1];
+        row.getVectors().forEach(vector -> absorbColumn(vector, 1, hashes));
+        return hashes[0];
+    }
 
-/// Maps `hash` to a number below `count`, such as its bucket.
-public static int scaleHash(long hash, int count) {
-return (int) Math.unsignedMultiplyHigh(hash, count);
-}
+    /// Maps `hash` to a number below `count`, such as its bucket.
+    public static int scaleHash(long hash, int count) {
+        return (int) Math.unsignedMultiplyHigh(hash, count);
+    }
 
-static void computeHashes(TableSchema schema, ColumnBatch batch, long[] hashes) {
-Arrays.fill(hashes, 0, batch.getRowCount(), 0);
-for (int columnId : schema.hashColumnIds()) {
-absorbColumn(batch.getVector(schema.getColumnIndex(columnId)), batch.getRowCount(), hashes);
-}
-}
+    static void computeHashes(TableSchema schema, ColumnBatch batch, long[] hashes) {
+        Arrays.fill(hashes, 0, batch.getRowCount(), 0);
+        for (int columnId : schema.hashColumnIds()) {
+            absorbColumn(batch.getVector(schema.getColumnIndex(columnId)), batch.getRowCount(), hashes);
+        }
+    }
 
-static void computeBuckets(TableSchema schema, ColumnBatch batch, long[] buckets) {
-computeHashes(schema, batch, buckets);
-for (int row = 0; row < batch.getRowCount(); row++) {
-buckets[row] = scaleHash(buckets[row], schema.bucketCount());
-}
-}
+    static void computeBuckets(TableSchema schema, ColumnBatch batch, long[] buckets) {
+        computeHashes(schema, batch, buckets);
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            buckets[row] = scaleHash(buckets[row], schema.bucketCount());
+        }
+    }
 
     private static void absorbColumn(ColumnVector vector, int rowCount, long[] hashes) {
         if (vector instanceof LongVector longs && !longs.mayHaveNulls()) {

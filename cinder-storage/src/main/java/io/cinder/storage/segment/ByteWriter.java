@@ -45,11 +45,11 @@ final class ByteWriter {
     }
 
     void writeLong(long value) {
-Words.writeWord(reserveBytes(Long.BYTES), position, value);
-position += Long.BYTES;
-}
+        Words.writeWord(reserveBytes(Long.BYTES), position, value);
+        position += Long.BYTES;
+    }
 
-void writeVarint(long unsignedValue) {
+    void writeVarint(long unsignedValue) {
         byte[] target = reserveBytes(MAX_VARINT_BYTES);
         long remaining = unsignedValue;
         while ((remaining & ~0x7FL) != 0) {

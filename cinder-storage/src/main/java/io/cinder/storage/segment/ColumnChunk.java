@@ -165,12 +165,13 @@ public final class ColumnChunk {
     }
 
     /// Like [#decodeBlock], but only the rows of the block from `startRow` to `endRow` are certain to be decoded.
-void decodeBlockRows(int blockIndex, int startRow, int endRow, ColumnVector target, int blockOffset, long[] scratch) {
-int sliceStart = blocks[blockIndex].findSliceStart(startRow);
-decodeBlock(blocks[blockIndex].sliceRows(sliceStart, endRow), target, blockOffset + sliceStart, 0, scratch);
-}
+    void decodeBlockRows(
+            int blockIndex, int startRow, int endRow, ColumnVector target, int blockOffset, long[] scratch) {
+        int sliceStart = blocks[blockIndex].findSliceStart(startRow);
+        decodeBlock(blocks[blockIndex].sliceRows(sliceStart, endRow), target, blockOffset + sliceStart, 0, scratch);
+    }
 
-private void decodeBlock(Block block, ColumnVector target, int targetOffset, int codeOffset, long[] scratch) {
+    private void decodeBlock(Block block, ColumnVector target, int targetOffset, int codeOffset, long[] scratch) {
         block.decodeNulls(bytes, target, targetOffset);
         switch (target) {
             case LongVector longs -> block.decodeWords(bytes, block.values(), longs.getValues(), targetOffset);

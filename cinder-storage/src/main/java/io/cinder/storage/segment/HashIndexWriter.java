@@ -1,7 +1,6 @@
 package io.cinder.storage.segment;
 
 import com.google.common.math.IntMath;
-import io.cinder.core.batch.Words;
 import io.cinder.core.schema.TableSchema;
 import java.math.RoundingMode;
 import java.util.ArrayList;

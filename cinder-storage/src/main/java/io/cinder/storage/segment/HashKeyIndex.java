@@ -1,7 +1,7 @@
 package io.cinder.storage.segment;
 
-import java.nio.ByteBuffer;
 import io.cinder.core.batch.Words;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,7 +22,11 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
 
     /// Uses the low bits of `hash`, because its high bits select the word.
     static long selectBits(long hash) {
-        return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 18)) | (1L << (hash >>> 24));
+        return (1L << hash)
+                | (1L << (hash >>> 6))
+                | (1L << (hash >>> 12))
+                | (1L << (hash >>> 18))
+                | (1L << (hash >>> 24));
     }
 
     static HashKeyIndex readDirectory(ByteReader footer, int rowGroupCount) {
@@ -57,7 +61,8 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
     /// @param offset that of the first page in `source`
     void addRowGroups(SegmentSource source, long offset, long hash, BitSet rowGroups) {
         int pageIndex = BucketFunction.scaleHash(hash, pageCount);
-        ByteReader page = openPage(source.readRange(offset + getPageOffset(pageIndex), getPageLength(pageIndex)), 0, pageIndex);
+        ByteReader page =
+                openPage(source.readRange(offset + getPageOffset(pageIndex), getPageLength(pageIndex)), 0, pageIndex);
         int position = page.getPosition();
         long bits = selectBits(hash);
         for (int rowGroupIndex = 0; rowGroupIndex < wordCounts.length; rowGroupIndex++) {
@@ -71,19 +76,23 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
     }
 
     void verifyChecksums(SegmentSource source, long offset) {
-if (pageCount > 0) {
-ByteBuffer pages = source.readRange(offset, Math.toIntExact(getPageOffset(pageCount)));
-for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) { openPage(pages, (int) getPageOffset(pageIndex), pageIndex); }
-}
-}
+        if (pageCount > 0) {
+            ByteBuffer pages = source.readRange(offset, Math.toIntExact(getPageOffset(pageCount)));
+            for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+                openPage(pages, (int) getPageOffset(pageIndex), pageIndex);
+            }
+        }
+    }
 
-private ByteReader openPage(ByteBuffer bytes, int offset, int pageIndex) {
-return ByteReader.openSection(bytes, offset, getPageLength(pageIndex), "hash index");
-}
+    private ByteReader openPage(ByteBuffer bytes, int offset, int pageIndex) {
+        return ByteReader.openSection(bytes, offset, getPageLength(pageIndex), "hash index");
+    }
 
-private int getPageLength(int pageIndex) { return (int) (getPageOffset(pageIndex + 1) - getPageOffset(pageIndex)); }
+    private int getPageLength(int pageIndex) {
+        return (int) (getPageOffset(pageIndex + 1) - getPageOffset(pageIndex));
+    }
 
-private long getPageOffset(int pageIndex) {
+    private long getPageOffset(int pageIndex) {
         long wordCount = (long) pageIndex * wordCounts.length;
         for (int rowGroupIndex = 0; rowGroupIndex < wordCounts.length; rowGroupIndex++) {
             wordCount += getFirstWord(rowGroupIndex, pageIndex);

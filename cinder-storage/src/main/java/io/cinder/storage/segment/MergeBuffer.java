@@ -1,6 +1,5 @@
 package io.cinder.storage.segment;
 
-import java.util.HashMap;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
@@ -11,6 +10,7 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class MergeBuffer {
     private static final int[] NO_CODES = {};
 
-private final TableSchema schema;
+    private final TableSchema schema;
     private final List<Column> columns;
     private final ColumnBatch rows;
     private final boolean[] isDeferred;
-private final Map<Integer, MergedDictionary> dictionariesByColumnIndex = new HashMap<>();
+    private final Map<Integer, MergedDictionary> dictionariesByColumnIndex = new HashMap<>();
     private final List<MergeBlock> blocks = new ArrayList<>();
     private final IdentityHashMap<ColumnChunk, Integer> firstCodes = new IdentityHashMap<>();
     private final UsedCodes usedCodes = new UsedCodes();
@@ -36,8 +36,8 @@ private final Map<Integer, MergedDictionary> dictionariesByColumnIndex = new Has
     private int[] selectedRows = new int[0];
     private int selectedCount;
 
-/// By block, the row after its last selected one.
-private int[] endRows = new int[0];
+    /// By block, the row after its last selected one.
+    private int[] endRows = new int[0];
 
     /// @param columns those of `schema`, then the version column if rows are selected or stored by version
     MergeBuffer(TableSchema schema, List<Column> columns) {
@@ -56,25 +56,32 @@ private int[] endRows = new int[0];
     }
 
     boolean hasLayout(TableSchema otherSchema, List<Column> otherColumns) {
-        return schema.sortColumnIds().equals(otherSchema.sortColumnIds()) && schema.hashColumnIds().equals(otherSchema.hashColumnIds()) && columns.equals(otherColumns);
+        return schema.sortColumnIds().equals(otherSchema.sortColumnIds())
+                && schema.hashColumnIds().equals(otherSchema.hashColumnIds())
+                && columns.equals(otherColumns);
     }
 
     /// Empties the buffer for a merge whose string columns have these dictionaries.
-void reset(Map<Integer, MergedDictionary> dictionaries) {
-dictionariesByColumnIndex.clear();
-dictionariesByColumnIndex.putAll(dictionaries);
-for (int index = 0; index < isDeferred.length; index++) {
-isDeferred[index] = !isKey(columns.get(index)) && (!(rows.getVector(index) instanceof StringVector) || dictionaries.containsKey(index));
-}
-clear();
-}
+    void reset(Map<Integer, MergedDictionary> dictionaries) {
+        dictionariesByColumnIndex.clear();
+        dictionariesByColumnIndex.putAll(dictionaries);
+        for (int index = 0; index < isDeferred.length; index++) {
+            isDeferred[index] = !isKey(columns.get(index))
+                    && (!(rows.getVector(index) instanceof StringVector) || dictionaries.containsKey(index));
+        }
+        clear();
+    }
 
-boolean hasMergedDictionary(int columnIndex) { return dictionariesByColumnIndex.containsKey(columnIndex); }
+    boolean hasMergedDictionary(int columnIndex) {
+        return dictionariesByColumnIndex.containsKey(columnIndex);
+    }
 
-/// Returns the size of the strings that were copied for this round.
-long getStringBytes() { return RowGroup.getStringBytes(rows, this::hasMergedDictionary); }
+    /// Returns the size of the strings that were copied for this round.
+    long getStringBytes() {
+        return RowGroup.getStringBytes(rows, this::hasMergedDictionary);
+    }
 
-ColumnBatch getRows() {
+    ColumnBatch getRows() {
         return rows;
     }
 
@@ -82,7 +89,8 @@ ColumnBatch getRows() {
         rows.clear();
         blocks.clear();
         firstCodes.clear();
-dictionariesByColumnIndex.forEach((index, dictionary) -> ((StringVector) rows.getVector(index)).shareDictionary(dictionary.entries()));
+        dictionariesByColumnIndex.forEach(
+                (index, dictionary) -> ((StringVector) rows.getVector(index)).shareDictionary(dictionary.entries()));
     }
 
     void addBlock(MergeBlock block) {
@@ -90,9 +98,14 @@ dictionariesByColumnIndex.forEach((index, dictionary) -> ((StringVector) rows.ge
         rows.setRowCount(offset + block.getRowCount());
         rows.ensureCapacity(rows.getRowCount());
         for (int columnIndex = 0; columnIndex < isDeferred.length; columnIndex++) {
-            if (isDeferred[columnIndex]) { continue; }
-if (rows.getVector(columnIndex) instanceof StringVector strings && !hasMergedDictionary(columnIndex)) { decodeStrings(block.chunks().get(columnIndex), block.blockIndex(), strings, offset); } else {
-decodeRows(block, columnIndex, 0, block.getRowCount(), offset); }
+            if (isDeferred[columnIndex]) {
+                continue;
+            }
+            if (rows.getVector(columnIndex) instanceof StringVector strings && !hasMergedDictionary(columnIndex)) {
+                decodeStrings(block.chunks().get(columnIndex), block.blockIndex(), strings, offset);
+            } else {
+                decodeRows(block, columnIndex, 0, block.getRowCount(), offset);
+            }
         }
         blocks.add(block);
     }
@@ -107,9 +120,15 @@ decodeRows(block, columnIndex, 0, block.getRowCount(), offset); }
             return;
         }
         ColumnVector vector = rows.getVector(columnIndex);
-        if (!(vector instanceof StringVector)) { vector.clear(); }
-int offset = 0; for (int index = 0; index < blocks.size(); index++) { MergeBlock block = blocks.get(index);
-if (block.firstRow() < endRows[index]) { decodeRows(block, columnIndex, block.firstRow(), endRows[index], offset); }
+        if (!(vector instanceof StringVector)) {
+            vector.clear();
+        }
+        int offset = 0;
+        for (int index = 0; index < blocks.size(); index++) {
+            MergeBlock block = blocks.get(index);
+            if (block.firstRow() < endRows[index]) {
+                decodeRows(block, columnIndex, block.firstRow(), endRows[index], offset);
+            }
             offset += block.getRowCount();
         }
     }
@@ -120,9 +139,12 @@ if (block.firstRow() < endRows[index]) { decodeRows(block, columnIndex, block.fi
         selectedCount = 0;
         List<MergeBlock> remainingBlocks = new ArrayList<>();
         endRows = ScratchArrays.ensureLength(endRows, blocks.size());
-int offset = 0; for (int index = 0; index < blocks.size(); index++) { MergeBlock block = blocks.get(index); int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
+        int offset = 0;
+        for (int index = 0; index < blocks.size(); index++) {
+            MergeBlock block = blocks.get(index);
+            int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
             endRows[index] = endRow;
-selectBlockRows(block, endRow, offset);
+            selectBlockRows(block, endRow, offset);
             if (endRow < block.getRowCount()) {
                 remainingBlocks.add(block.withFirstRow(endRow));
             }
@@ -139,23 +161,27 @@ selectBlockRows(block, endRow, offset);
         return selectedCount;
     }
 
-    private boolean isKey(Column column) { return schema.sortColumnIds().contains(column.id()) || schema.hashColumnIds().contains(column.id()); }
+    private boolean isKey(Column column) {
+        return schema.sortColumnIds().contains(column.id())
+                || schema.hashColumnIds().contains(column.id());
+    }
 
-private void decodeRows(MergeBlock block, int columnIndex, int startRow, int endRow, int offset) {
-MergedDictionary dictionary = dictionariesByColumnIndex.get(columnIndex);
-int[] codeMap = dictionary == null ? NO_CODES : dictionary.codeMaps()[block.input().inputIndex][block.rowGroupIndex()];
-ColumnVector target = rows.getVector(columnIndex);
-block.chunks().get(columnIndex).decodeBlockRows(block.blockIndex(), startRow, endRow, target, offset, scratch);
-if (codeMap.length > 0) {
-int[] codes = ((StringVector) target).getCodes();
-for (int row = offset + startRow; row < offset + endRow; row++) {
-// The code of a NULL row is arbitrary.
-codes[row] = codeMap[Math.min(codes[row] & Integer.MAX_VALUE, codeMap.length - 1)];
-}
-}
-}
+    private void decodeRows(MergeBlock block, int columnIndex, int startRow, int endRow, int offset) {
+        MergedDictionary dictionary = dictionariesByColumnIndex.get(columnIndex);
+        int[] codeMap =
+                dictionary == null ? NO_CODES : dictionary.codeMaps()[block.input().inputIndex][block.rowGroupIndex()];
+        ColumnVector target = rows.getVector(columnIndex);
+        block.chunks().get(columnIndex).decodeBlockRows(block.blockIndex(), startRow, endRow, target, offset, scratch);
+        if (codeMap.length > 0) {
+            int[] codes = ((StringVector) target).getCodes();
+            for (int row = offset + startRow; row < offset + endRow; row++) {
+                // The code of a NULL row is arbitrary.
+                codes[row] = codeMap[Math.min(codes[row] & Integer.MAX_VALUE, codeMap.length - 1)];
+            }
+        }
+    }
 
-private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
+    private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
         StringDictionary dictionary = target.getDictionary();
         if (chunk.getDictionaryEntryCount() <= Segment.BLOCK_ROW_COUNT) {
             // One block could use every entry, so the chunk's blocks share one copy of the whole dictionary.

@@ -7,14 +7,14 @@ import java.util.List;
 final class MergeInput {
     private final List<Column> columns;
     final SegmentSelection selection;
-final int inputIndex;
+    final int inputIndex;
     private List<ColumnChunk> chunks = List.of();
     private int rowGroupIndex;
     private int blockIndex;
 
     /// @param columns those of the output
     MergeInput(List<Column> columns, SegmentSelection selection, int inputIndex) {
-this.inputIndex = inputIndex;
+        this.inputIndex = inputIndex;
         this.columns = columns;
         this.selection = selection;
     }

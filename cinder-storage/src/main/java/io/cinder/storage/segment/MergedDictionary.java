@@ -32,7 +32,8 @@ record MergedDictionary(StringDictionary entries, int[][][] codeMaps) {
                 ColumnChunk chunk = segment.readChunk(rowGroupIndex, column);
                 mapBytes += (long) Integer.BYTES * chunk.getDictionaryEntryCount();
                 if (union.entries.getEntryCount() + chunk.getDictionaryEntryCount() > MAX_ENTRY_COUNT
-                        || union.entries.getSizeBytes() > 2 * RowGroup.MAX_STRING_BYTES || mapBytes + union.entries.getSizeBytes() + chunk.getDictionarySizeBytes() > maxSizeBytes) {
+                        || union.entries.getSizeBytes() > 2 * RowGroup.MAX_STRING_BYTES
+                        || mapBytes + union.entries.getSizeBytes() + chunk.getDictionarySizeBytes() > maxSizeBytes) {
                     return null;
                 }
                 chunkEntries.clear();
@@ -53,7 +54,8 @@ record MergedDictionary(StringDictionary entries, int[][][] codeMaps) {
         return sizeBytes;
     }
 
-    private static MergedDictionary sortEntries(StringDictionary unsorted, int[][][] codeMaps, DictionarySorter sorter) {
+    private static MergedDictionary sortEntries(
+            StringDictionary unsorted, int[][][] codeMaps, DictionarySorter sorter) {
         var ranks = new StringRanks();
         ranks.rankEntries(unsorted, sorter);
         var sorted = new StringDictionary();
@@ -84,7 +86,8 @@ record MergedDictionary(StringDictionary entries, int[][][] codeMaps) {
             int[] codes = new int[source.getEntryCount()];
             // A loop without branches lets the hashes of consecutive strings overlap.
             for (int code = 0; code < codes.length; code++) {
-                long hash = HASHER.hashBytesToLong(source.getBytes(), source.getOffsets()[code], source.getLength(code));
+                long hash =
+                        HASHER.hashBytesToLong(source.getBytes(), source.getOffsets()[code], source.getLength(code));
                 codes[code] = (int) hash & (slots.length - 1);
             }
             for (int code = 0; code < codes.length; code++) {

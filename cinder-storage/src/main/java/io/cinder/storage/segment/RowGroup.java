@@ -1,12 +1,11 @@
 package io.cinder.storage.segment;
 
-import java.util.function.IntPredicate;
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /// The rows at positions `from` to `to` of a batch's sort order, and the location of their encoded chunks.
@@ -28,7 +27,10 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     }
 
     /// Leaves out the columns with a [MergedDictionary], which has its own limit.
-static long getStringBytes(ColumnBatch batch, IntPredicate hasMergedDictionary) { long sizeBytes = 0; for (int index = 0; index < batch.getVectors().size(); index++) { if (batch.getVector(index) instanceof StringVector strings && !hasMergedDictionary.test(index)) {
+    static long getStringBytes(ColumnBatch batch, IntPredicate hasMergedDictionary) {
+        long sizeBytes = 0;
+        for (int index = 0; index < batch.getVectors().size(); index++) {
+            if (batch.getVector(index) instanceof StringVector strings && !hasMergedDictionary.test(index)) {
                 sizeBytes += strings.getDictionary().getSizeBytes();
             }
         }
@@ -57,7 +59,8 @@ static long getStringBytes(ColumnBatch batch, IntPredicate hasMergedDictionary) 
     private static int limitStringBytes(SortedBatch sorted, int from, int to) {
         List<IntUnaryOperator> counters = new ArrayList<>();
         for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
-            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings && !sorted.hasMergedDictionary().test(columnIndex)) {
+            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings
+                    && !sorted.hasMergedDictionary().test(columnIndex)) {
                 counters.add(createNewByteCounter(strings, sorted.stringRanks().get(columnIndex)));
             }
         }

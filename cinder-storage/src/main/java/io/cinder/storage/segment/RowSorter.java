@@ -1,6 +1,5 @@
 package io.cinder.storage.segment;
 
-import java.util.function.IntPredicate;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
@@ -10,6 +9,7 @@ import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /// Computes the order of a batch's rows without moving them. Holds scratch memory; not thread-safe.
 ///
@@ -25,7 +25,13 @@ final class RowSorter {
     ///
     /// @param rowOrder starts with `rowCount` row indexes of `batch`, which are sorted in place
     SortedBatch sortRows(
-            TableSchema schema, ColumnBatch batch, List<KeyField> leadingFields, int[] rowOrder, int rowCount, IntPredicate hasMergedDictionary) { rankStrings(batch, hasMergedDictionary);
+            TableSchema schema,
+            ColumnBatch batch,
+            List<KeyField> leadingFields,
+            int[] rowOrder,
+            int rowCount,
+            IntPredicate hasMergedDictionary) {
+        rankStrings(batch, hasMergedDictionary);
         List<KeyField> fields = new ArrayList<>(leadingFields);
         for (int columnId : schema.sortColumnIds()) {
             addKeyFields(batch, schema.getColumnIndex(columnId), fields);
@@ -43,7 +49,13 @@ final class RowSorter {
                 stringRanks.add(new StringRanks());
             }
             if (batch.getVector(columnIndex) instanceof StringVector strings) {
-                if (hasMergedDictionary.test(columnIndex)) { stringRanks.get(columnIndex).useCodesAsRanks(strings.getDictionary().getEntryCount()); } else { stringRanks.get(columnIndex).rankEntries(strings.getDictionary(), dictionarySorter); }
+                if (hasMergedDictionary.test(columnIndex)) {
+                    stringRanks
+                            .get(columnIndex)
+                            .useCodesAsRanks(strings.getDictionary().getEntryCount());
+                } else {
+                    stringRanks.get(columnIndex).rankEntries(strings.getDictionary(), dictionarySorter);
+                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.cinder.storage.segment;
 
-import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,28 +89,36 @@ public final class Segment {
     }
 
     /// Returns whether all rows belong to the bucket of the segment's tablet.
-public boolean hasOnlyTabletBucket() { return footer.formatVersion() == SegmentFormat.SINGLE_BUCKET_VERSION; }
+    public boolean hasOnlyTabletBucket() {
+        return footer.formatVersion() == SegmentFormat.SINGLE_BUCKET_VERSION;
+    }
 
-/// Returns the row groups whose sort key bounds overlap all of `ranges`.
-public BitSet selectRowGroups(List<KeyRange> ranges) {
-var rowGroups = new BitSet();
-rowGroups.set(0, getRowGroupCount());
-for (KeyRange range : ranges) { footer.keyBounds().excludeRowGroups(range, rowGroups); }
-return rowGroups;
-}
+    /// Returns the row groups whose sort key bounds overlap all of `ranges`.
+    public BitSet selectRowGroups(List<KeyRange> ranges) {
+        var rowGroups = new BitSet();
+        rowGroups.set(0, getRowGroupCount());
+        for (KeyRange range : ranges) {
+            footer.keyBounds().excludeRowGroups(range, rowGroups);
+        }
+        return rowGroups;
+    }
 
-/// Returns the columns of the hash index, or none.
-public List<Integer> getIndexedColumnIds() { return footer.hashIndex().columnIds(); }
+    /// Returns the columns of the hash index, or none.
+    public List<Integer> getIndexedColumnIds() {
+        return footer.hashIndex().columnIds();
+    }
 
-/// Returns the row groups in which the indexed columns may have one of `hashes`, as [BucketFunction] computes them.
-public BitSet readRowGroupsWithHashes(long[] hashes) {
-var rowGroups = new BitSet();
+    /// Returns the row groups in which the indexed columns may have one of `hashes`, as [BucketFunction] computes them.
+    public BitSet readRowGroupsWithHashes(long[] hashes) {
+        var rowGroups = new BitSet();
 
-for (long hash : hashes) { footer.hashIndex().addRowGroups(source, footer.getHashIndexOffset(), hash, rowGroups); }
-return rowGroups;
-}
+        for (long hash : hashes) {
+            footer.hashIndex().addRowGroups(source, footer.getHashIndexOffset(), hash, rowGroups);
+        }
+        return rowGroups;
+    }
 
-/// Returns the versions in ascending order.
+    /// Returns the versions in ascending order.
     public List<SegmentVersion> readVersions() {
         int length = footer.versionTableLength();
         if (length == 0) {
@@ -157,8 +165,9 @@ return rowGroups;
             for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
                 openChunk(bytes, columnIndex);
             }
-        } readVersions();
-footer.hashIndex().verifyChecksums(source, footer.getHashIndexOffset());
+        }
+        readVersions();
+        footer.hashIndex().verifyChecksums(source, footer.getHashIndexOffset());
     }
 
     private ChunkBytes readChunkBytes(int rowGroupIndex, int fromColumn, int toColumn) {

@@ -19,24 +19,30 @@ record SegmentFooter(
         long minVersion,
         long maxVersion,
         int nextColumnId,
-        long maxRowGroupBytes, int formatVersion, KeyBounds keyBounds, HashKeyIndex hashIndex) {
+        long maxRowGroupBytes,
+        int formatVersion,
+        KeyBounds keyBounds,
+        HashKeyIndex hashIndex) {
     /// One read covers the trailer and the footer of all but large or very wide segments.
     private static final int TAIL_READ_BYTES = 1024;
 
     private record Trailer(int footerLength, int formatVersion) {}
 
-static SegmentFooter read(SegmentSource source) {
+    static SegmentFooter read(SegmentSource source) {
         long sizeBytes = source.getSizeBytes();
         if (sizeBytes < SegmentFormat.TRAILER_BYTES) {
             throw new CinderException(ErrorCode.CORRUPT_DATA, "Truncated segment: sizeBytes=" + sizeBytes);
         }
         int tailLength = (int) Math.min(sizeBytes, TAIL_READ_BYTES);
         ByteBuffer tail = source.readRange(sizeBytes - tailLength, tailLength);
-        Trailer trailer = readTrailer(tail, sizeBytes); int requiredLength = trailer.footerLength() + SegmentFormat.TRAILER_BYTES;
+        Trailer trailer = readTrailer(tail, sizeBytes);
+        int requiredLength = trailer.footerLength() + SegmentFormat.TRAILER_BYTES;
         if (requiredLength > tailLength) {
             tail = source.readRange(sizeBytes - requiredLength, requiredLength);
         }
-        return parse(ByteReader.openSection(tail, tail.remaining() - requiredLength, trailer.footerLength(), "footer"), trailer.formatVersion());
+        return parse(
+                ByteReader.openSection(tail, tail.remaining() - requiredLength, trailer.footerLength(), "footer"),
+                trailer.formatVersion());
     }
 
     /// Returns the position of a column among the chunks of a row group, or -1.
@@ -58,9 +64,11 @@ static SegmentFooter read(SegmentSource source) {
         return chunkOffsets[chunkOffsets.length - 1];
     }
 
-    long getHashIndexOffset() { return getVersionTableOffset() + versionTableLength; }
+    long getHashIndexOffset() {
+        return getVersionTableOffset() + versionTableLength;
+    }
 
-private static Trailer readTrailer(ByteBuffer tail, long sizeBytes) {
+    private static Trailer readTrailer(ByteBuffer tail, long sizeBytes) {
         ByteReader trailer = ByteReader.openSection(
                 tail, tail.remaining() - SegmentFormat.TRAILER_BYTES, SegmentFormat.TRAILER_BYTES, "trailer");
         int footerLength = trailer.readInt();
@@ -74,7 +82,10 @@ private static Trailer readTrailer(ByteBuffer tail, long sizeBytes) {
                     "Invalid segment trailer: magic=%08x, footerLength=%d, sizeBytes=%d"
                             .formatted(magic, footerLength, sizeBytes));
         }
-        if (formatVersion != SegmentFormat.SINGLE_BUCKET_VERSION) { StoredFormats.checkVersion("a segment", formatVersion, SegmentFormat.VERSION); } return new Trailer(footerLength, formatVersion);
+        if (formatVersion != SegmentFormat.SINGLE_BUCKET_VERSION) {
+            StoredFormats.checkVersion("a segment", formatVersion, SegmentFormat.VERSION);
+        }
+        return new Trailer(footerLength, formatVersion);
     }
 
     private static SegmentFooter parse(ByteReader input, int formatVersion) {
@@ -92,7 +103,7 @@ private static Trailer readTrailer(ByteBuffer tail, long sizeBytes) {
             }
         }
         boolean isIndexed = formatVersion != SegmentFormat.SINGLE_BUCKET_VERSION;
-return new SegmentFooter(
+        return new SegmentFooter(
                 columnIds,
                 rowCounts,
                 chunkOffsets,
@@ -100,4 +111,9 @@ return new SegmentFooter(
                 input.readVarint(),
                 input.readVarint(),
                 input.readCount(),
-                input.readVarint(), formatVersion, isIndexed ? KeyBounds.read(input) : KeyBounds.NONE, isIndexed ? HashKeyIndex.readDirectory(input, rowCounts.length) : HashKeyIndex.NONE); } }
+                input.readVarint(),
+                formatVersion,
+                isIndexed ? KeyBounds.read(input) : KeyBounds.NONE,
+                isIndexed ? HashKeyIndex.readDirectory(input, rowCounts.length) : HashKeyIndex.NONE);
+    }
+}

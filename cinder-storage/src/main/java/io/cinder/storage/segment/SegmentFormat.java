@@ -23,14 +23,15 @@ import java.util.zip.CRC32C;
 /// dictionary codes, or the high words and then the low words of wide decimals. See [PackedIntegers] and
 /// [DictionaryCodec]. A merged segment has a version table, and the column [Segment#VERSION_COLUMN].
 ///
-/// Version 1 has no [KeyBounds], [HashKeyIndex] or `IndexDirectory`, and all its rows belong to the bucket of its tablet.
+/// Version 1 has no [KeyBounds], [HashKeyIndex] or `IndexDirectory`, and all its rows belong to the bucket of its
+/// tablet.
 /// It is written for tables without shared tablets.
 ///
 /// A segment names no tablet or transaction, so a loader encodes while its transaction and partitions are created.
 final class SegmentFormat {
     static final int MAGIC = 0x47455343; // "CSEG"
     static final int VERSION = 2;
-static final int SINGLE_BUCKET_VERSION = 1;
+    static final int SINGLE_BUCKET_VERSION = 1;
     static final int CHECKSUM_BYTES = Integer.BYTES;
 
     /// Also the number of bytes that certainly follow any chunk, which lets decoders load whole words at its end.

@@ -1,8 +1,5 @@
 package io.cinder.storage.segment;
 
-import io.cinder.core.schema.PhysicalType;
-import java.util.HashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -12,13 +9,16 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +33,9 @@ public final class SegmentMerger {
     private static final int MAX_ROW_GROUPS_PER_ROUND = 4;
 
     /// Fewer rows take one or two rounds, which sort their strings hardly more often than a merged dictionary does.
-private static final int MIN_MERGED_DICTIONARY_ROW_COUNT = 100_000;
+    private static final int MIN_MERGED_DICTIONARY_ROW_COUNT = 100_000;
 
-private final RowSorter sorter = new RowSorter();
+    private final RowSorter sorter = new RowSorter();
     private ByteWriter encoded = new ByteWriter();
     private SegmentWriter writer = new SegmentWriter(encoded);
     private @Nullable MergeBuffer lastBuffer;
@@ -45,9 +45,10 @@ private final RowSorter sorter = new RowSorter();
     private record UnfinishedInput(MergeInput input, SortKey lastKey) {}
 
     /// Writes the selected rows of `inputs` with their versions and the columns of `tableSchema`, and returns the
-/// versions.
-    public List<SegmentVersion> mergeSegments(TableSchema tableSchema, List<SegmentSelection> inputs, SegmentOutput output) throws IOException {
-TableSchema schema = selectOutputSchema(tableSchema, inputs);
+    /// versions.
+    public List<SegmentVersion> mergeSegments(
+            TableSchema tableSchema, List<SegmentSelection> inputs, SegmentOutput output) throws IOException {
+        TableSchema schema = selectOutputSchema(tableSchema, inputs);
         List<Column> columns = new ArrayList<>(schema.columns());
         columns.add(Segment.VERSION_COLUMN);
         List<SegmentVersion> versions = SegmentSelection.readVersions(inputs);
@@ -62,13 +63,14 @@ TableSchema schema = selectOutputSchema(tableSchema, inputs);
     }
 
     /// Writes the rows of load segments as one load segment, and returns their count.
-    public long mergeLoadSegments(TableSchema tableSchema, List<Segment> segments, SegmentOutput output) throws IOException {
+    public long mergeLoadSegments(TableSchema tableSchema, List<Segment> segments, SegmentOutput output)
+            throws IOException {
         // The binding only makes the rows selectable.
         List<SegmentSelection> inputs = segments.stream()
                 .map(segment -> new SegmentSelection(segment.bindVersion(1, new TransactionId(0)), VersionSet.ALL))
                 .toList();
         TableSchema schema = selectOutputSchema(tableSchema, inputs);
-long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
+        long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
         writeRows(schema, schema.columns(), inputs, rowCount, output);
         finishSegment(schema, schema.columns(), List.of(), output);
         return rowCount;
@@ -100,11 +102,12 @@ long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
     }
 
     /// The format follows the inputs and not this node's copy of the schema, which may be older or newer than they are.
-private static TableSchema selectOutputSchema(TableSchema schema, List<SegmentSelection> inputs) {
-return schema.withSharedTablets(!inputs.stream().allMatch(input -> input.segment().hasOnlyTabletBucket()));
-}
+    private static TableSchema selectOutputSchema(TableSchema schema, List<SegmentSelection> inputs) {
+        return schema.withSharedTablets(
+                !inputs.stream().allMatch(input -> input.segment().hasOnlyTabletBucket()));
+    }
 
-private void writeRows(
+    private void writeRows(
             TableSchema schema,
             List<Column> columns,
             List<SegmentSelection> inputs,
@@ -113,15 +116,17 @@ private void writeRows(
             throws IOException {
         MergeBuffer buffer = prepareBuffer(schema, columns);
         buffer.reset(mergeDictionaries(schema, inputs, expectedRowCount));
-writer.startSegment();
+        writer.startSegment();
         Queue<UnfinishedInput> unfinished =
                 new PriorityQueue<>(Comparator.comparing(UnfinishedInput::lastKey, SortKey.ORDER));
-        for (int index = 0; index < inputs.size(); index++) { checkSchemaIsCurrent(schema, inputs.get(index).segment()); bufferNextBlock(new MergeInput(columns, inputs.get(index), index), buffer, unfinished);
+        for (int index = 0; index < inputs.size(); index++) {
+            checkSchemaIsCurrent(schema, inputs.get(index).segment());
+            bufferNextBlock(new MergeInput(columns, inputs.get(index), index), buffer, unfinished);
         }
         long rowCount = 0;
         do {
             // Each round decodes a block per input again. Format 1 keeps its row groups; see mergeDictionaries.
-fillBuffer(buffer, unfinished, schema.hasSharedTablets() ? 2 : 1);
+            fillBuffer(buffer, unfinished, schema.hasSharedTablets() ? 2 : 1);
             List<MergeBlock> remainingBlocks = buffer.selectRows(
                     unfinished.isEmpty() ? null : unfinished.element().lastKey());
             writeSelectedRows(schema, buffer, output);
@@ -130,7 +135,7 @@ fillBuffer(buffer, unfinished, schema.hasSharedTablets() ? 2 : 1);
             remainingBlocks.forEach(buffer::addBlock);
         } while (!unfinished.isEmpty());
         buffer.reset(Map.of());
-// The output replaces its inputs, so a miscount here would lose or double rows for good.
+        // The output replaces its inputs, so a miscount here would lose or double rows for good.
         checkState(
                 rowCount == expectedRowCount,
                 "Merge wrote rowCount=%s, expectedRowCount=%s",
@@ -150,25 +155,35 @@ fillBuffer(buffer, unfinished, schema.hasSharedTablets() ? 2 : 1);
     }
 
     /// Returns dictionaries by column index. Together they take at most as much memory as the inputs' row groups.
-private static Map<Integer, MergedDictionary> mergeDictionaries(TableSchema schema, List<SegmentSelection> inputs, long rowCount) {
-Map<Integer, MergedDictionary> dictionaries = new HashMap<>();
-// Replicas of a file load must cut the same row groups, and one of an earlier release may write format 1 too.
-if (!schema.hasSharedTablets() || rowCount < MIN_MERGED_DICTIONARY_ROW_COUNT) { return dictionaries; }
-long remainingBytes = inputs.stream().mapToLong(input -> input.segment().getMaxRowGroupBytes()).sum();
-var dictionarySorter = new DictionarySorter(new RadixSorter());
-for (int index = 0; index < schema.columns().size(); index++) {
-Column column = schema.columns().get(index);
-MergedDictionary dictionary = column.type().getPhysicalType() == PhysicalType.STRING ? MergedDictionary.tryBuild(inputs, column, remainingBytes, dictionarySorter) : null;
-if (dictionary != null) { dictionaries.put(index, dictionary); remainingBytes -= dictionary.getSizeBytes(); }
-}
-return dictionaries;
-}
+    private static Map<Integer, MergedDictionary> mergeDictionaries(
+            TableSchema schema, List<SegmentSelection> inputs, long rowCount) {
+        Map<Integer, MergedDictionary> dictionaries = new HashMap<>();
+        // Replicas of a file load must cut the same row groups, and one of an earlier release may write format 1 too.
+        if (!schema.hasSharedTablets() || rowCount < MIN_MERGED_DICTIONARY_ROW_COUNT) {
+            return dictionaries;
+        }
+        long remainingBytes = inputs.stream()
+                .mapToLong(input -> input.segment().getMaxRowGroupBytes())
+                .sum();
+        var dictionarySorter = new DictionarySorter(new RadixSorter());
+        for (int index = 0; index < schema.columns().size(); index++) {
+            Column column = schema.columns().get(index);
+            MergedDictionary dictionary = column.type().getPhysicalType() == PhysicalType.STRING
+                    ? MergedDictionary.tryBuild(inputs, column, remainingBytes, dictionarySorter)
+                    : null;
+            if (dictionary != null) {
+                dictionaries.put(index, dictionary);
+                remainingBytes -= dictionary.getSizeBytes();
+            }
+        }
+        return dictionaries;
+    }
 
-private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
+    private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
         if (lastBuffer == null || !lastBuffer.hasLayout(schema, columns)) {
             lastBuffer = new MergeBuffer(schema, columns);
         }
-        
+
         return lastBuffer;
     }
 
@@ -182,7 +197,8 @@ private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
     }
 
     /// Adds a little less than whole row groups, so that the selected rows, whose number varies, need no further one.
-    private static void fillBuffer(MergeBuffer buffer, Queue<UnfinishedInput> unfinished, int rowGroupCount) { ColumnBatch rows = buffer.getRows();
+    private static void fillBuffer(MergeBuffer buffer, Queue<UnfinishedInput> unfinished, int rowGroupCount) {
+        ColumnBatch rows = buffer.getRows();
         long stringColumnCount = rows.getVectors().stream()
                 .filter(StringVector.class::isInstance)
                 .count();
@@ -190,18 +206,21 @@ private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
                 rowGroupCount * RowGroup.getMaxRowCount(1 + (int) stringColumnCount),
                 MAX_ROW_GROUPS_PER_ROUND
                         * RowGroup.getMaxRowCount(rows.getVectors().size()));
-        int rowLimit = rows.getRowCount() +  addedRowCount - addedRowCount / 8;
+        int rowLimit = rows.getRowCount() + addedRowCount - addedRowCount / 8;
         long stringBytesLimit = buffer.getStringBytes() + RowGroup.MAX_STRING_BYTES;
-        while (!unfinished.isEmpty()
-                && rows.getRowCount() < rowLimit
-                && buffer.getStringBytes() < stringBytesLimit) {
+        while (!unfinished.isEmpty() && rows.getRowCount() < rowLimit && buffer.getStringBytes() < stringBytesLimit) {
             bufferNextBlock(unfinished.remove().input(), buffer, unfinished);
         }
     }
 
     private void writeSelectedRows(TableSchema schema, MergeBuffer buffer, SegmentOutput output) throws IOException {
         SortedBatch sorted = sorter.sortRows(
-                schema, buffer.getRows(), List.of(), buffer.getSelectedRows(), buffer.getSelectedCount(), buffer::hasMergedDictionary);
+                schema,
+                buffer.getRows(),
+                List.of(),
+                buffer.getSelectedRows(),
+                buffer.getSelectedCount(),
+                buffer::hasMergedDictionary);
         hasHeldLongStrings |= buffer.getStringBytes() > RowGroup.MAX_STRING_BYTES;
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, buffer.getSelectedCount());
         writer.encodeRowGroups(schema, sorted, rowGroups, buffer::loadColumn);

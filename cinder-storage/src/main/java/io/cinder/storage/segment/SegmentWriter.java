@@ -1,7 +1,7 @@
 package io.cinder.storage.segment;
 
-import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -14,9 +14,9 @@ final class SegmentWriter {
     private final ChunkWriter chunkWriter = new ChunkWriter(chunks);
     private final ByteWriter rowGroupIndex = new ByteWriter();
     private final ByteWriter keyBounds = new ByteWriter();
-private final HashIndexWriter hashIndex = new HashIndexWriter();
-private long rowCount;
-private int rowGroupCount;
+    private final HashIndexWriter hashIndex = new HashIndexWriter();
+    private long rowCount;
+    private int rowGroupCount;
     private long maxRowGroupBytes;
 
     SegmentWriter(ByteWriter output) {
@@ -28,9 +28,11 @@ private int rowGroupCount;
     /// Each row group gathers from all over a column, so one column is finished while it is in the CPU cache.
     ///
     /// @param columnLoader receives the index of each column before its vector is read; the sort and hash columns
-///     are loaded already
+    ///     are loaded already
     void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
-if (needsHashIndex(schema)) { hashIndex.hashRows(schema, sorted); }
+        if (needsHashIndex(schema)) {
+            hashIndex.hashRows(schema, sorted);
+        }
         chunks.setPosition(0);
         for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
             columnLoader.accept(columnIndex);
@@ -48,9 +50,9 @@ if (needsHashIndex(schema)) { hashIndex.hashRows(schema, sorted); }
         output.setPosition(0);
         rowGroupIndex.setPosition(0);
         keyBounds.setPosition(0);
-hashIndex.startSegment();
-rowCount = 0;
-rowGroupCount = 0;
+        hashIndex.startSegment();
+        rowCount = 0;
+        rowGroupCount = 0;
         maxRowGroupBytes = 0;
     }
 
@@ -65,11 +67,17 @@ rowGroupCount = 0;
         }
         maxRowGroupBytes = Math.max(maxRowGroupBytes, sizeBytes);
         rowGroupCount++;
-rowCount += rowGroup.to() - rowGroup.from();
-if (schema.hasSharedTablets()) {
-KeyBounds.writeRowGroup(schema.sortColumnIds(), new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.from()]), new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.to() - 1]), keyBounds);
-}
-if (needsHashIndex(schema)) { hashIndex.addRowGroup(schema.bucketCount(), sorted, rowGroup); }
+        rowCount += rowGroup.to() - rowGroup.from();
+        if (schema.hasSharedTablets()) {
+            KeyBounds.writeRowGroup(
+                    schema.sortColumnIds(),
+                    new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.from()]),
+                    new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.to() - 1]),
+                    keyBounds);
+        }
+        if (needsHashIndex(schema)) {
+            hashIndex.addRowGroup(schema.bucketCount(), sorted, rowGroup);
+        }
     }
 
     /// Ends the segment. `versions` is empty for a load segment.
@@ -79,9 +87,11 @@ if (needsHashIndex(schema)) { hashIndex.addRowGroup(schema.bucketCount(), sorted
             VersionTable.write(versions, output);
         }
         int versionTableLength = output.getPosition() - versionTableStart;
-// Reading one block costs no more than reading a page of the index.
-HashKeyIndex index = needsHashIndex(schema) && rowCount > Segment.BLOCK_ROW_COUNT ? hashIndex.writePages(schema.hashColumnIds(), output) : HashKeyIndex.NONE;
-int footerStart = output.getPosition();
+        // Reading one block costs no more than reading a page of the index.
+        HashKeyIndex index = needsHashIndex(schema) && rowCount > Segment.BLOCK_ROW_COUNT
+                ? hashIndex.writePages(schema.hashColumnIds(), output)
+                : HashKeyIndex.NONE;
+        int footerStart = output.getPosition();
         output.writeVarint(columns.size());
         for (Column column : columns) {
             output.writeSignedVarint(column.id());
@@ -94,21 +104,26 @@ int footerStart = output.getPosition();
         output.writeVarint(schema.getNextColumnId());
         output.writeVarint(maxRowGroupBytes);
         if (schema.hasSharedTablets()) {
-output.writeVarint(keyBounds.getPosition());
-output.writeBytes(keyBounds.getBytes(), 0, keyBounds.getPosition());
-index.writeDirectory(output);
-}
-output.writeChecksum(footerStart);
+            output.writeVarint(keyBounds.getPosition());
+            output.writeBytes(keyBounds.getBytes(), 0, keyBounds.getPosition());
+            index.writeDirectory(output);
+        }
+        output.writeChecksum(footerStart);
 
         int trailerStart = output.getPosition();
         output.writeInt(trailerStart - footerStart);
         output.writeInt(schema.hasSharedTablets() ? SegmentFormat.VERSION : SegmentFormat.SINGLE_BUCKET_VERSION);
         output.writeInt(SegmentFormat.MAGIC);
-        output.writeChecksum(trailerStart); }
+        output.writeChecksum(trailerStart);
+    }
 
-/// The key bounds find the values of leading sort columns, and a single bucket asks for no pruning.
-private static boolean needsHashIndex(TableSchema schema) {
-List<Integer> sortColumnIds = schema.sortColumnIds();
-return schema.hasSharedTablets() && schema.bucketCount() > 1 && !sortColumnIds.subList(0, Math.min(schema.hashColumnIds().size(), sortColumnIds.size())).containsAll(schema.hashColumnIds());
-}
+    /// The key bounds find the values of leading sort columns, and a single bucket asks for no pruning.
+    private static boolean needsHashIndex(TableSchema schema) {
+        List<Integer> sortColumnIds = schema.sortColumnIds();
+        return schema.hasSharedTablets()
+                && schema.bucketCount() > 1
+                && !sortColumnIds
+                        .subList(0, Math.min(schema.hashColumnIds().size(), sortColumnIds.size()))
+                        .containsAll(schema.hashColumnIds());
+    }
 }

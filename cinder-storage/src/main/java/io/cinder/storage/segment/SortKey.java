@@ -35,18 +35,24 @@ final class SortKey {
         }
     }
 
-    byte @Nullable [] getValue(int index) { return values.get(index); }
+    byte @Nullable [] getValue(int index) {
+        return values.get(index);
+    }
 
-/// Returns the number of leading values that `other` shares.
-int countEqualValues(SortKey other) {
-int count = 0;
-while (count < values.size() && Arrays.equals(values.get(count), other.values.get(count))) { count++; }
-return count;
-}
+    /// Returns the number of leading values that `other` shares.
+    int countEqualValues(SortKey other) {
+        int count = 0;
+        while (count < values.size() && Arrays.equals(values.get(count), other.values.get(count))) {
+            count++;
+        }
+        return count;
+    }
 
-/// Returns bytes whose unsigned order is that of the values, or null for NULL.
-static byte @Nullable [] encodeValue(ColumnVector vector, int row) {
-if (vector.isNull(row)) { return null; }
+    /// Returns bytes whose unsigned order is that of the values, or null for NULL.
+    static byte @Nullable [] encodeValue(ColumnVector vector, int row) {
+        if (vector.isNull(row)) {
+            return null;
+        }
         return switch (vector) {
             case LongVector longs -> Longs.toByteArray(longs.getValues()[row] ^ Long.MIN_VALUE);
             case Int128Vector decimals ->

@@ -1,8 +1,8 @@
 package io.cinder.storage.segment;
 
-import java.util.Arrays;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
+import java.util.Arrays;
 
 /// Maps the codes of a dictionary to integers that sort like its strings. Reused from batch to batch; not thread-safe.
 final class StringRanks {
@@ -14,33 +14,37 @@ final class StringRanks {
     private int[] ranksByRow = new int[0];
     private int rankCount;
     private boolean hasRowRanks;
-private boolean areCodesRanks;
+    private boolean areCodesRanks;
 
     void rankEntries(StringDictionary dictionary, DictionarySorter sorter) {
         codesByRank = ScratchArrays.ensureLength(codesByRank, dictionary.getEntryCount());
         ranksByCode = ScratchArrays.ensureLength(ranksByCode, dictionary.getEntryCount());
         rankCount = sorter.sortEntries(dictionary, codesByRank, ranksByCode);
-        hasRowRanks = false; areCodesRanks = false; }
+        hasRowRanks = false;
+        areCodesRanks = false;
+    }
 
-/// Ranks a dictionary whose entries are distinct and ascending.
-void useCodesAsRanks(int entryCount) {
-if (!areCodesRanks || entryCount != rankCount) {
-codesByRank = ScratchArrays.ensureLength(codesByRank, entryCount);
-ranksByCode = ScratchArrays.ensureLength(ranksByCode, entryCount);
-Arrays.setAll(codesByRank, code -> code);
-Arrays.setAll(ranksByCode, code -> code);
-}
-rankCount = entryCount;
-hasRowRanks = false;
-areCodesRanks = true;
-}
+    /// Ranks a dictionary whose entries are distinct and ascending.
+    void useCodesAsRanks(int entryCount) {
+        if (!areCodesRanks || entryCount != rankCount) {
+            codesByRank = ScratchArrays.ensureLength(codesByRank, entryCount);
+            ranksByCode = ScratchArrays.ensureLength(ranksByCode, entryCount);
+            Arrays.setAll(codesByRank, code -> code);
+            Arrays.setAll(ranksByCode, code -> code);
+        }
+        rankCount = entryCount;
+        hasRowRanks = false;
+        areCodesRanks = true;
+    }
 
     /// Returns the rank of each row of the vector with the ranked dictionary. That of a NULL row is 0.
     ///
     /// The first call computes them, so that they are still in the CPU cache when they are used.
     int[] rankRows(StringVector vector, int rowCount) {
-        if (areCodesRanks && !vector.mayHaveNulls()) { return vector.getCodes(); }
-if (!hasRowRanks) {
+        if (areCodesRanks && !vector.mayHaveNulls()) {
+            return vector.getCodes();
+        }
+        if (!hasRowRanks) {
             hasRowRanks = true;
             ranksByRow = ScratchArrays.ensureLength(ranksByRow, rowCount);
             computeRowRanks(vector, rowCount);
@@ -57,11 +61,13 @@ if (!hasRowRanks) {
             return;
         }
         boolean[] nulls = vector.getNulls();
-if (areCodesRanks) {
-// A merge leaves the codes of unselected rows undefined, so none may serve as an index.
-for (int row = 0; row < rowCount; row++) { ranksByRow[row] = codes[row] & ((nulls[row] ? 1 : 0) - 1); }
-return;
-}
+        if (areCodesRanks) {
+            // A merge leaves the codes of unselected rows undefined, so none may serve as an index.
+            for (int row = 0; row < rowCount; row++) {
+                ranksByRow[row] = codes[row] & ((nulls[row] ? 1 : 0) - 1);
+            }
+            return;
+        }
         for (int row = 0; row < rowCount; row++) {
             // Masking the undefined code of a NULL row is cheaper than a branch on its flag.
             int mask = (nulls[row] ? 1 : 0) - 1;

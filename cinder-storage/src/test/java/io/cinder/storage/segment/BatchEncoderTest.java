@@ -1,9 +1,9 @@
 package io.cinder.storage.segment;
 
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PartitionUnit;
@@ -49,7 +49,11 @@ class BatchEncoderTest {
                         .hasSize(encoded.rowCount())
                         .isSortedAccordingTo(table.getRowOrder())
                         .allMatch(row -> encoded.bucketIndex()
-                                == BucketFunction.scaleHash(BucketFunction.computeHash(Lists.transform(schema.hashColumnIds(), schema.getColumnTypes()::get), Lists.transform(schema.hashColumnIds(), row::get)), schema.bucketCount()));
+                                == BucketFunction.scaleHash(
+                                        BucketFunction.computeHash(
+                                                Lists.transform(schema.hashColumnIds(), schema.getColumnTypes()::get),
+                                                Lists.transform(schema.hashColumnIds(), row::get)),
+                                        schema.bucketCount()));
                 actualRows.addAll(rows);
             }
             assertThat(HashMultiset.create(actualRows))
@@ -85,7 +89,7 @@ class BatchEncoderTest {
 
     @Test
     void mapsIntegersToBucketsLikeSplitMix64() {
-        
+
         for (long value = -100; value < 100; value++) {
             assertThat(BucketFunction.scaleHash(BucketFunction.computeHash(List.of(DataType.INT), List.of(value)), 32))
                     .isEqualTo(new SplittableRandom(value).nextLong() >>> 59);

@@ -49,9 +49,12 @@ class RowGroupPruningTest {
     void selectsOnlyRowGroupsThatOverlapKeyRange() {
         Segment segment = Segment.open(SegmentSource.of(encodeReceipts(1)));
 
-        assertThat(segment.selectRowGroups(List.of(KeyRange.of(STORE, 65_536L, 131_071L))).stream()).containsExactly(1);
-        assertThat(segment.selectRowGroups(List.of(KeyRange.of(STORE, 131_071L, null))).stream()).containsExactly(1, 2);
-        assertThat(segment.selectRowGroups(List.of(KeyRange.of(STORE, null, -1L))).stream()).isEmpty();
+        assertThat(segment.selectRowGroups(List.of(KeyRange.of(STORE, 65_536L, 131_071L))).stream())
+                .containsExactly(1);
+        assertThat(segment.selectRowGroups(List.of(KeyRange.of(STORE, 131_071L, null))).stream())
+                .containsExactly(1, 2);
+        assertThat(segment.selectRowGroups(List.of(KeyRange.of(STORE, null, -1L))).stream())
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -71,9 +74,11 @@ class RowGroupPruningTest {
     @Test
     void detectsCorruptIndexPage() {
         ByteBuffer bytes = encodeReceipts(32);
-        bytes.array()[bytes.remaining() - 10_000] ^= 1;
+        int position = bytes.remaining() - 10_000;
+        bytes.put(position, (byte) (bytes.get(position) ^ 1));
 
-        assertThatThrownBy(Segment.open(SegmentSource.of(bytes))::verifyChecksums).hasMessageContaining("hash index");
+        assertThatThrownBy(Segment.open(SegmentSource.of(bytes))::verifyChecksums)
+                .hasMessageContaining("hash index");
     }
 
     @Test
@@ -83,12 +88,15 @@ class RowGroupPruningTest {
         ByteBuffer oldSegment = encodeRows(unshared, List.of(List.of(1L, 1L)));
         ByteBuffer newSegment = encodeRows(shared, List.of(List.of(2L, 2L)));
 
-        assertThat(hasOnlyTabletBucketAfterMerge(shared, oldSegment, oldSegment)).isTrue();
-        assertThat(hasOnlyTabletBucketAfterMerge(unshared, oldSegment, newSegment)).isFalse();
+        assertThat(hasOnlyTabletBucketAfterMerge(shared, oldSegment, oldSegment))
+                .isTrue();
+        assertThat(hasOnlyTabletBucketAfterMerge(unshared, oldSegment, newSegment))
+                .isFalse();
     }
 
     private static boolean hasOnlyTabletBucketAfterMerge(TableSchema schema, ByteBuffer... inputs) {
-        return Segment.open(SegmentSource.of(new SegmentMerger().mergeInMemory(schema, List.of(inputs)))).hasOnlyTabletBucket();
+        return Segment.open(SegmentSource.of(new SegmentMerger().mergeInMemory(schema, List.of(inputs))))
+                .hasOnlyTabletBucket();
     }
 
     private static void assertSelected(TableSchema schema, Segment segment, int rowGroupIndex, List<Object> row) {
@@ -101,7 +109,8 @@ class RowGroupPruningTest {
         if (!columnIds.isEmpty()) {
             long hash = BucketFunction.computeHash(
                     Lists.transform(columnIds, schema.getColumnTypes()::get), Lists.transform(columnIds, row::get));
-            assertThat(segment.readRowGroupsWithHashes(new long[] {hash}).get(rowGroupIndex)).isTrue();
+            assertThat(segment.readRowGroupsWithHashes(new long[] {hash}).get(rowGroupIndex))
+                    .isTrue();
         }
     }
 
@@ -113,10 +122,15 @@ class RowGroupPruningTest {
     private static ByteBuffer encodeReceipts(int bucketCount) {
         return encodeRows(
                 createSchema(bucketCount),
-                LongStream.range(0, ROW_GROUP_COUNT * ROW_GROUP_ROW_COUNT).mapToObj(store -> List.<Object>of(store, -store)).toList());
+                LongStream.range(0, ROW_GROUP_COUNT * ROW_GROUP_ROW_COUNT)
+                        .mapToObj(store -> List.<Object>of(store, -store))
+                        .toList());
     }
 
     private static ByteBuffer encodeRows(TableSchema schema, List<List<Object>> rows) {
-        return new BatchEncoder().encodeBatch(schema, RandomTable.createBatch(schema, rows)).getFirst().bytes();
+        return new BatchEncoder()
+                .encodeBatch(schema, RandomTable.createBatch(schema, rows))
+                .getFirst()
+                .bytes();
     }
 }

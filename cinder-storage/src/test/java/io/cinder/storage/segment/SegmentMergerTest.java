@@ -33,19 +33,24 @@ class SegmentMergerTest {
     @Test
     void keepsSelectedRowsWithTheirVersionsThroughRepeatedMerges() throws IOException {
         for (int seed = 0; seed < 60; seed++) {
-            checkMerges(seed, 1_500, /* hasSharedTablets= */ false); checkMerges(seed, 1_500, /* hasSharedTablets= */ true);
+            checkMerges(seed, 1_500, /* hasSharedTablets= */ false);
+            checkMerges(seed, 1_500, /* hasSharedTablets= */ true);
         }
     }
 
     @Test
     void mergesInputsThatNeedSeveralRounds() throws IOException {
         for (int seed = 100; seed < 104; seed++) {
-            checkMerges(seed, 45_000, /* hasSharedTablets= */ false); } }
+            checkMerges(seed, 45_000, /* hasSharedTablets= */ false);
+        }
+    }
 
-@Test
-void mergesLargeInputsThroughMergedDictionaries() throws IOException {
-for (int seed = 100; seed < 106; seed++) { checkMerges(seed, 45_000, /* hasSharedTablets= */ true); }
-}
+    @Test
+    void mergesLargeInputsThroughMergedDictionaries() throws IOException {
+        for (int seed = 100; seed < 106; seed++) {
+            checkMerges(seed, 45_000, /* hasSharedTablets= */ true);
+        }
+    }
 
     @Test
     void plansMergesByDecodedSizeWithAtLeastTwoInputs() {
@@ -170,8 +175,14 @@ for (int seed = 100; seed < 106; seed++) { checkMerges(seed, 45_000, /* hasShare
         Random random = new Random(seed);
         RandomTable table = new RandomTable(random);
         TableSchema source = table.getSchema();
-        TableSchema schema =
-                new TableSchema(1, source.columns(), source.sortColumnIds(), source.hashColumnIds(), hasSharedTablets ? 4 : 1, null, hasSharedTablets);
+        TableSchema schema = new TableSchema(
+                1,
+                source.columns(),
+                source.sortColumnIds(),
+                source.hashColumnIds(),
+                hasSharedTablets ? 4 : 1,
+                null,
+                hasSharedTablets);
         VersionSet selected = VersionSet.ALL.subtract(VersionSet.of(random.nextInt(1, 8)));
         List<Segment> loads = new ArrayList<>();
         List<List<Object>> expectedRows = new ArrayList<>();
