@@ -2,6 +2,7 @@ package io.cinder.core.runtime;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /// The data directory of a process. Thread-safe. Every call blocks, so it belongs in a [Workers] task or in start-up.
 ///
@@ -21,6 +22,11 @@ public interface Disk {
 
     /// Returns the sorted names of the entries of a directory.
     List<String> listDirectory(String path) throws IOException;
+
+    /// Like [#listDirectory], in any order, which is cheaper for a large directory.
+    default void visitEntries(String path, Consumer<String> visitor) throws IOException {
+        listDirectory(path).forEach(visitor);
+    }
 
     /// Returns a number that changes with the entries of a directory, at far less cost than a listing. Changes that
     /// are less than 2 s apart may share a stamp.

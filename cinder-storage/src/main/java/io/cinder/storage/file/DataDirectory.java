@@ -7,10 +7,9 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,9 +51,13 @@ public final class DataDirectory {
     public void open(long minNextFileNumber) throws IOException {
         disk.createDirectories(DIRECTORY);
         nextFileNumber.accumulateAndGet(minNextFileNumber, Math::max);
-        for (Map.Entry<Long, FileKind> entry : listFileKinds().entrySet()) {
-            try (DiskFile opened = disk.openFile(formatPath(entry.getKey(), entry.getValue()))) {
-                var file = new DataFile(this, entry.getKey(), entry.getValue(), opened.getSizeBytes());
+        for (String name : disk.listDirectory(DIRECTORY)) {
+            FileName parsed = FileName.tryParse(name);
+            if (parsed == null) {
+                continue;
+            }
+            try (DiskFile opened = disk.openFile(formatPath(parsed.number(), parsed.kind()))) {
+                var file = new DataFile(this, parsed.number(), parsed.kind(), opened.getSizeBytes());
                 // Recovery repeats this call after an I/O error.
                 if (!fileTable.containsFile(file)) {
                     fileTable.addFile(file);
@@ -112,7 +115,13 @@ public final class DataDirectory {
     /// Marks and returns the files that something other than this process has deleted since the previous call.
     public List<DataFile> detectMissingFiles() throws IOException {
         List<DataFile> missingFiles = new ArrayList<>(fileTable.getFiles());
-        Set<Long> listedNumbers = listFileKinds().keySet();
+        Set<Long> listedNumbers = HashSet.newHashSet(missingFiles.size());
+        disk.visitEntries(DIRECTORY, name -> {
+            FileName parsed = FileName.tryParse(name);
+            if (parsed != null) {
+                listedNumbers.add(parsed.number());
+            }
+        });
         // In this order, because a file leaves the table before it leaves `unlinkingFiles`.
         missingFiles.removeIf(file -> listedNumbers.contains(file.getNumber())
                 || file.isMissing()
@@ -153,18 +162,16 @@ public final class DataDirectory {
         }
     }
 
-    private Map<Long, FileKind> listFileKinds() throws IOException {
-        Map<Long, FileKind> kindsByNumber = new LinkedHashMap<>();
-        for (String name : disk.listDirectory(DIRECTORY)) {
+    private record FileName(long number, FileKind kind) {
+        static @Nullable FileName tryParse(String name) {
             for (FileKind kind : FileKind.values()) {
-                Long number = name.endsWith(kind.getExtension())
-                        ? Longs.tryParse(name.replace(kind.getExtension(), ""))
-                        : null;
-                if (number != null) {
-                    kindsByNumber.put(number, kind);
+                if (name.endsWith(kind.getExtension())) {
+                    Long number = Longs.tryParse(name.substring(
+                            0, name.length() - kind.getExtension().length()));
+                    return number == null ? null : new FileName(number, kind);
                 }
             }
+            return null;
         }
-        return kindsByNumber;
     }
 }

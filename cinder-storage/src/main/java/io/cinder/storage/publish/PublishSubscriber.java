@@ -245,10 +245,7 @@ public final class PublishSubscriber {
     }
 
     private void scheduleHedge() {
-        polls.scheduleHedge(HEDGE_DELAY, () -> {
-            scheduleHedge();
-            pollAllCoordinators();
-        });
+        polls.scheduleHedge(HEDGE_DELAY, this::pollAllCoordinators);
     }
 
     private void pollCoordinator(Address address) {
@@ -266,8 +263,8 @@ public final class PublishSubscriber {
                         case PollPublishes.Truncated _ -> readAssignments();
                     }
                 },
-                // The next hedge asks again.
-                _ -> {});
+                // While every coordinator has an open poll, an idle node needs no timer.
+                _ -> scheduleHedge());
     }
 
     private void applyEvents(Address source, PollPublishes.Events response) {

@@ -11,13 +11,16 @@ import io.cinder.core.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A directory of the local file system, locked against other processes while it is open. Thread-safe.
@@ -74,12 +77,19 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public List<String> listDirectory(String path) throws IOException {
+        List<String> names = new ArrayList<>();
+        visitEntries(path, names::add);
+        return names.stream().sorted().toList();
+    }
+
+    @Override
+    public void visitEntries(String path, Consumer<String> visitor) throws IOException {
         Path lockPath = root.resolve(LOCK_FILE_NAME);
-        try (Stream<Path> entries = Files.list(resolvePath(path))) {
-            return entries.filter(entry -> !entry.equals(lockPath))
-                    .map(entry -> String.valueOf(entry.getFileName()))
-                    .sorted()
-                    .toList();
+        try (DirectoryStream<Path> entries =
+                Files.newDirectoryStream(resolvePath(path), entry -> !entry.equals(lockPath))) {
+            entries.forEach(entry -> visitor.accept(String.valueOf(entry.getFileName())));
+        } catch (DirectoryIteratorException failure) {
+            throw failure.getCause();
         }
     }
 
