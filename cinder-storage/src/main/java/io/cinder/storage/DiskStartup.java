@@ -36,8 +36,8 @@ final class DiskStartup {
         this.context = context;
         this.segments = segments;
         recovery = new StorageRecovery(replicas, pending, checkpointer, context.clusterEpoch());
-        failureDetector = new DiskFailureDetector(
-                context.environment().scheduler(), segments.getDisks(), replicas, checkpointer, recovery);
+        failureDetector =
+                new DiskFailureDetector(context.environment(), segments.getDisks(), replicas, checkpointer, recovery);
         fileDetectors = segments.getDisks().stream()
                 .map(disk -> new DeletedFileDetector(disk, replicas, pending, checkpointer))
                 .toList();

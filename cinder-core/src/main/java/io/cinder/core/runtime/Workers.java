@@ -14,4 +14,7 @@ public interface Workers {
 
     /// Returns how many tasks of `workClass` can run at once.
     int getParallelism(WorkClass workClass);
+
+    /// Gives the waiting and later tasks of `workClass` new threads, because the running ones may never return.
+    default void replaceThreads(WorkClass workClass) {}
 }

@@ -8,6 +8,7 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
 import io.cinder.storage.checkpoint.Checkpointer;
 import io.cinder.storage.checkpoint.StorageRecovery;
 import io.cinder.storage.replica.ReplicaStore;
@@ -36,6 +37,7 @@ public final class DiskFailureDetector {
     private static final int INTERVAL_COUNT = 4;
 
     private final Scheduler scheduler;
+    private final Workers sharedWorkers;
     private final ReplicaStore replicas;
     private final Checkpointer checkpointer;
     private final StorageRecovery recovery;
@@ -54,12 +56,13 @@ public final class DiskFailureDetector {
     }
 
     public DiskFailureDetector(
-            Scheduler scheduler,
+            Environment environment,
             List<StorageDisk> disks,
             ReplicaStore replicas,
             Checkpointer checkpointer,
             StorageRecovery recovery) {
-        this.scheduler = scheduler;
+        this.scheduler = environment.scheduler();
+        this.sharedWorkers = environment.workers();
         this.replicas = replicas;
         this.checkpointer = checkpointer;
         this.recovery = recovery;
@@ -147,6 +150,8 @@ public final class DiskFailureDetector {
                 LOG.error("disk={} has failed; its replicas will be rebuilt on the other disks", disk.getName());
                 disk.markFailed();
                 replicas.maskUnavailableRowsets(replicas.getReplicas());
+                // Scans read all disks from the same threads.
+                sharedWorkers.replaceThreads(WorkClass.QUERY);
             }
             case FAILED -> {
                 LOG.warn("disk={} works again", disk.getName());

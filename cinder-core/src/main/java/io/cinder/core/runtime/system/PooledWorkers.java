@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
-import java.util.EnumMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -35,7 +37,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private final Scheduler scheduler;
     private final int processorCount;
-    private final Map<WorkClass, ExecutorService> pools = new EnumMap<>(WorkClass.class);
+    private final Map<WorkClass, ThreadPoolExecutor> pools = new ConcurrentHashMap<>();
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
         checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
@@ -74,13 +76,30 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         };
     }
 
+    @Override
+    public void replaceThreads(WorkClass workClass) {
+        ThreadPoolExecutor replaced = requireNonNull(pools.put(workClass, createPool(workClass)));
+        replaced.shutdown();
+        List<Runnable> waitingTasks = new ArrayList<>();
+        replaced.getQueue().drainTo(waitingTasks);
+        waitingTasks.forEach(task -> forwardTask(workClass, task));
+    }
+
     /// Discards later tasks. Running ones are not interrupted, because an interrupt closes the file that they use.
     @Override
     public void close() {
         pools.values().forEach(ExecutorService::shutdown);
     }
 
-    private ExecutorService createPool(WorkClass workClass) {
+    /// Passes a task of a replaced pool to the current one, unless that has been closed.
+    private void forwardTask(WorkClass workClass, Runnable task) {
+        ThreadPoolExecutor current = requireNonNull(pools.get(workClass));
+        if (!current.isShutdown()) {
+            current.execute(task);
+        }
+    }
+
+    private ThreadPoolExecutor createPool(WorkClass workClass) {
         int threadCount = getParallelism(workClass);
         var pool = new ThreadPoolExecutor(
                 threadCount,
@@ -89,7 +108,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 createThreadFactory(workClass),
-                new ThreadPoolExecutor.DiscardPolicy());
+                (task, _) -> forwardTask(workClass, task));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }
