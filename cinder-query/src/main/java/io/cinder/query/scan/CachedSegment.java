@@ -26,10 +26,14 @@ final class CachedSegment {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final int BLOCK_OVERHEAD_BYTES = 96;
 
+    /// One reference in each [EntryTable].
+    private static final long ROW_GROUP_OVERHEAD_BYTES = 20;
+
     private final ChunkCache cache;
     private final TabletId tabletId;
     private final Segment segment;
     private final int rowGroupCount;
+    private final long metadataBytes;
 
     private final EntryTable<ColumnChunk> bulkChunks;
     private final EntryTable<ColumnChunk> selectiveChunks;
@@ -55,6 +59,7 @@ final class CachedSegment {
         this.tabletId = tabletId;
         this.segment = segment;
         rowGroupCount = segment.getRowGroupCount();
+        metadataBytes = segment.getFooterMemoryBytes() + ROW_GROUP_OVERHEAD_BYTES * rowGroupCount;
         indexes = new EntryTable<>(/* isSelective= */ true);
         bounds = new EntryTable<>(/* isSelective= */ true);
         blocks = new EntryTable<>(/* isSelective= */ true);
@@ -64,6 +69,11 @@ final class CachedSegment {
 
     Segment getSegment() {
         return segment;
+    }
+
+    /// Includes the footer, which this entry retains even after the footer cache has evicted it.
+    long getMetadataBytes() {
+        return metadataBytes;
     }
 
     int getRowGroupCount() {

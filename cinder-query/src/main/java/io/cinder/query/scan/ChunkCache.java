@@ -171,7 +171,11 @@ final class ChunkCache {
     }
 
     private static long getIndexBytes(List<CachedSegment> segments) {
-        return INDEX_ENTRY_BYTES * (1 + segments.size());
+        long totalBytes = INDEX_ENTRY_BYTES;
+        for (CachedSegment segment : segments) {
+            totalBytes += INDEX_ENTRY_BYTES + segment.getMetadataBytes();
+        }
+        return totalBytes;
     }
 
     private void releaseSegments(Collection<CachedSegment> segments) {

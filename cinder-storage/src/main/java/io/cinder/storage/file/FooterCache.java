@@ -13,10 +13,8 @@ import java.util.Map;
 /// the second-chance algorithm, under which a scan of cold segments mostly evicts its own.
 
 public final class FooterCache {
-    /// The map entry, the [Segment] and its version binding.
-    private static final int ENTRY_OVERHEAD_BYTES = 160;
-
-    private static final int ESTIMATED_ROW_GROUP_BYTES = 256;
+    /// The map entry and its value.
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     private final MemoryReservation reservation;
     private final LinkedHashMap<StoredSegment, Long> entrySizes = new LinkedHashMap<>();
@@ -37,7 +35,7 @@ public final class FooterCache {
         if (cached != null) {
             return cached;
         }
-        long sizeBytes = ENTRY_OVERHEAD_BYTES + ESTIMATED_ROW_GROUP_BYTES * (1L + opened.getRowGroupCount());
+        long sizeBytes = ENTRY_OVERHEAD_BYTES + opened.getFooterMemoryBytes();
         while (!reservation.tryAddBytes(sizeBytes)) {
             if (entrySizes.isEmpty()) {
                 return opened;

@@ -55,6 +55,11 @@ public final class Segment {
         return source.getSizeBytes();
     }
 
+    /// Returns an upper estimate of the heap that this object retains, without its source.
+    public long getFooterMemoryBytes() {
+        return footer.getMemoryBytes();
+    }
+
     public long getRowCount() {
         long total = 0;
         for (int rowCount : footer.rowCounts()) {

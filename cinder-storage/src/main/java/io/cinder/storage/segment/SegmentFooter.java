@@ -26,6 +26,9 @@ record SegmentFooter(
     /// One read covers the trailer and the footer of all but large or very wide segments.
     private static final int TAIL_READ_BYTES = 1024;
 
+    /// The headers and fields of a [Segment], its footer and their parts.
+    private static final int OBJECT_OVERHEAD_BYTES = 320;
+
     private record Trailer(int footerLength, int formatVersion) {}
 
     static SegmentFooter read(SegmentSource source) {
@@ -58,6 +61,13 @@ record SegmentFooter(
     /// With `columnIndex` equal to the column count, returns the end of the row group.
     long getChunkOffset(int rowGroupIndex, int columnIndex) {
         return chunkOffsets[rowGroupIndex * columnIds.length + columnIndex];
+    }
+
+    long getMemoryBytes() {
+        return OBJECT_OVERHEAD_BYTES
+                + (long) Long.BYTES * chunkOffsets.length
+                + (long) Integer.BYTES * (columnIds.length + rowCounts.length + hashIndex.wordCounts().length)
+                + keyBounds.encoded().length;
     }
 
     long getVersionTableOffset() {
