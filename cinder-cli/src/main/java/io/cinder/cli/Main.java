@@ -11,6 +11,7 @@ import io.cinder.cli.command.LoadCommand;
 import io.cinder.cli.command.NodeCommand;
 import io.cinder.cli.command.SqlCommand;
 import io.cinder.cli.compare.CompareCommand;
+import io.cinder.cli.stress.StressCommand;
 import io.cinder.cli.support.Quantities;
 import io.cinder.cli.verify.VerifyCommand;
 import io.cinder.client.ClientException;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             CompareCommand.class,
             VerifyCommand.class,
+            StressCommand.class,
             CredentialsCommand.class,
             GenerateCompletion.class,
         })
