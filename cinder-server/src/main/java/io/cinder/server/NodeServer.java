@@ -133,7 +133,8 @@ public final class NodeServer {
     }
 
     private StatementService createStatementService() {
-        var statements = new StatementService(node, process.authenticator, process.registry);
+        var statements =
+                new StatementService(node, process.authenticator, process.clientMemory.tokens(), process.registry);
         statements.registerFamily(CoordinatorStatement::parseStatement, new CoordinatorExecutor());
         var queries = new QueryExecutor(engine);
         statements.registerFamily(QueryStatement::parseStatement, queries);

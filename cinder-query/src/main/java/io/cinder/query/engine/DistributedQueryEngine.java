@@ -40,6 +40,7 @@ import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.SourceTable;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -61,9 +62,6 @@ import org.jspecify.annotations.Nullable;
 public final class DistributedQueryEngine implements QueryEngine {
     private static final String WARM_UP_QUERY =
             "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
-
-    /// An estimate of the syntax tree, the relational algebra and the evaluators.
-    private static final long PLAN_BYTES_PER_TOKEN = 1 << 10;
 
     /// @param tables the stored tables by qualified name
     private record ResolvedQuery(LogicalPlan plan, long snapshotIndex, Map<String, TableSnapshot> tables) {}
@@ -114,8 +112,9 @@ public final class DistributedQueryEngine implements QueryEngine {
     /// Loads Calcite's classes, which would otherwise delay the first query by seconds. Blocks.
     public static void warmUp() {
         var table = new SourceTable("d", "t", List.of(new Column(0, "a", DataType.INT, true)));
+        NormalizedQuery query = NormalizedQuery.of(WARM_UP_QUERY, List.of());
         LogicalPlanner.planQuery(
-                NormalizedQuery.of(WARM_UP_QUERY, List.of()), table.databaseName(), List.of(table), (_, _) -> {});
+                query, table.databaseName(), List.of(table), (_, _) -> {}, PlanningBudget.createStandalone(query));
     }
 
     /// Returns the entry for scans without SQL, which the simulation uses because [#executeQuery] blocks.
@@ -147,15 +146,16 @@ public final class DistributedQueryEngine implements QueryEngine {
     private QueryResult startQuery(NormalizedQuery query, QuerySession session, QueryResources resources) {
         QueryDeadline deadline = resources.getDeadline();
         MemoryAccount memory = resources.getMemory();
-        memory.addBytes(QueryAdmission.BASE_QUERY_BYTES
-                + PLAN_BYTES_PER_TOKEN * query.tokens().size());
-        ResolvedQuery resolved = resolveQuery(query, session, deadline);
+        memory.addBytes(QueryAdmission.BASE_QUERY_BYTES);
+        var budget = new PlanningBudget(query, deadline::checkActive, memory::addBytes);
+        ResolvedQuery resolved = resolveQuery(query, session, deadline, budget);
         Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> TabletSelector.selectTablets(
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
         PlanNode root = createPhysicalPlan(
                 query,
                 resolved.plan(),
                 session,
+                deadline,
                 gather -> selectTablets.apply(gather).size());
 
         var factory = new OperatorFactory(
@@ -183,9 +183,10 @@ public final class DistributedQueryEngine implements QueryEngine {
     }
 
     /// Plans with the cached catalog, and starts again if the snapshot shows that one of the tables has changed.
-    private ResolvedQuery resolveQuery(NormalizedQuery query, QuerySession session, QueryDeadline deadline) {
+    private ResolvedQuery resolveQuery(
+            NormalizedQuery query, QuerySession session, QueryDeadline deadline, PlanningBudget budget) {
         while (true) {
-            CatalogPlan planned = planQuery(query, session, deadline);
+            CatalogPlan planned = planQuery(query, session, deadline, budget);
             List<SourceTable> tables = getStoredTables(planned.plan());
             if (tables.isEmpty()) {
                 return new ResolvedQuery(planned.plan(), 0, Map.of());
@@ -205,11 +206,12 @@ public final class DistributedQueryEngine implements QueryEngine {
         }
     }
 
-    private CatalogPlan planQuery(NormalizedQuery query, QuerySession session, QueryDeadline deadline) {
+    private CatalogPlan planQuery(
+            NormalizedQuery query, QuerySession session, QueryDeadline deadline, PlanningBudget budget) {
         Catalog catalog = metadata.getCachedCatalog();
         LogicalPlan plan;
         try {
-            plan = plans.getPlan(query, session, catalog);
+            plan = plans.getPlan(query, session, catalog, budget);
         } catch (CinderException failure) {
             // An unknown name may be newer than the cached catalog.
             Catalog current = failure.getCode() == ErrorCode.SYNTAX_ERROR
@@ -219,7 +221,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 throw failure;
             }
             catalog = current;
-            plan = plans.getPlan(query, session, catalog);
+            plan = plans.getPlan(query, session, catalog, budget);
         }
         getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
         return new CatalogPlan(catalog, plan);
@@ -253,6 +255,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             NormalizedQuery query,
             LogicalPlan plan,
             QuerySession session,
+            QueryDeadline deadline,
             ToIntFunction<PlanNode.Gather> countTablets) {
         var binder = new ExpressionBinder(
                 session.timeZone(),
@@ -262,7 +265,8 @@ public final class DistributedQueryEngine implements QueryEngine {
         boolean isExact = session.storesResult()
                 && (getStoredTables(plan).isEmpty()
                         || metadata.getCachedCatalog().featureLevel() >= FeatureLevel.LEVEL_2);
-        PlanNode root = new PhysicalPlanner(binder, query.constants(), systemTables::containsTable)
+        PlanNode root = new PhysicalPlanner(
+                        binder, query.constants(), systemTables::containsTable, deadline::checkActive)
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));

@@ -40,13 +40,15 @@ import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /// Turns a cached logical plan and the literals of one query into a typed physical plan.
-record PhysicalPlanner(ExpressionBinder binder, List<Constant> constants, Predicate<SourceTable> isSystemTable) {
+record PhysicalPlanner(
+        ExpressionBinder binder, List<Constant> constants, Predicate<SourceTable> isSystemTable, Runnable checkActive) {
     /// @param storedColumns the outputs of `node` that are stored unchanged, and are therefore computed exactly
     PlanNode translateNode(RelNode node, ImmutableBitSet storedColumns) {
         ImmutableBitSet storedInputs = StoredColumns.findInputColumns(node, storedColumns);
         List<PlanNode> inputs = node.getInputs().stream()
                 .map(input -> translateNode(input, storedInputs))
                 .toList();
+        checkActive.run();
         var expressions = new RexTranslator(
                 binder,
                 constants,

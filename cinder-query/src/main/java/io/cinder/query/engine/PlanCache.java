@@ -16,6 +16,7 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,17 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /// Logical plans by normalized text. They hold no literals, partitions or tablets. Thread-safe.
 final class PlanCache {
-    /// About two thousand dashboard queries. A plan's size follows the length of its text. It is not known in bytes,
-    /// so plans are softly referenced, and a small heap holds fewer.
-    private static final long MAX_TOTAL_TEXT_LENGTH = 1 << 19;
+    /// About two thousand dashboard queries. A plan weighs its characters and its nodes. Its size in bytes is not
+    /// known, so plans are softly referenced, and a small heap holds fewer.
+    private static final long MAX_TOTAL_WEIGHT = 1 << 19;
 
     private record Key(String text, @Nullable String database, long catalogVersion) {}
 
     private final SystemTableRegistry systemTables;
     private final Cache<Key, LogicalPlan> plans = CacheBuilder.newBuilder()
             .softValues()
-            .maximumWeight(MAX_TOTAL_TEXT_LENGTH)
-            .<Key, LogicalPlan>weigher((key, _) -> key.text().length())
+            .maximumWeight(MAX_TOTAL_WEIGHT)
+            .<Key, LogicalPlan>weigher((key, plan) -> Math.toIntExact(key.text().length() + plan.nodeCount()))
             .build();
 
     PlanCache(SystemTableRegistry systemTables) {
@@ -44,18 +45,23 @@ final class PlanCache {
     }
 
     /// Checks access only while planning, so the caller must check the tables of the result too.
-    LogicalPlan getPlan(NormalizedQuery query, QuerySession session, Catalog catalog) {
+    LogicalPlan getPlan(NormalizedQuery query, QuerySession session, Catalog catalog, PlanningBudget budget) {
         var key = new Key(query.text(), session.database(), catalog.version());
         LogicalPlan plan = plans.getIfPresent(key);
         if (plan == null) {
             plan = LogicalPlanner.planQuery(
-                    query, session.database(), listTables(query, catalog), (databaseName, tableName) -> {
+                    query,
+                    session.database(),
+                    listTables(query, catalog),
+                    (databaseName, tableName) -> {
                         if (!systemTables.containsDatabase(databaseName)) {
                             session.accessCheck().checkSelect(databaseName, tableName);
                         }
-                    });
+                    },
+                    budget);
             plans.put(key, plan);
         }
+        budget.ensureNodeCount(plan.nodeCount());
         return plan;
     }
 

@@ -14,14 +14,18 @@ import java.util.concurrent.TimeoutException;
 final class QueryDeadline {
     static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(50);
 
+    private static final long TIME_SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
     private final Scheduler scheduler;
     private final QuerySession session;
     private final long startNanos;
+    private long sliceStartNanos;
 
     QueryDeadline(Scheduler scheduler, QuerySession session) {
         this.scheduler = scheduler;
         this.session = session;
         this.startNanos = scheduler.getNanoTime();
+        this.sliceStartNanos = startNanos;
     }
 
     Duration getElapsedTime() {
@@ -39,7 +43,17 @@ final class QueryDeadline {
                     ErrorCode.TIMEOUT,
                     "The query exceeded timeoutMillis=" + session.timeout().toMillis());
         }
+        yieldAfterTimeSlice();
         return remainingTime;
+    }
+
+    /// Virtual threads are not preempted, so as many long queries as processors would otherwise block all statements.
+    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields releases its carrier.
+    private void yieldAfterTimeSlice() {
+        if (Thread.currentThread().isVirtual() && scheduler.getNanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+            Thread.yield();
+            sliceStartNanos = scheduler.getNanoTime();
+        }
     }
 
     <T> T awaitResult(CompletableFuture<T> future) {

@@ -3,12 +3,11 @@ package io.cinder.server.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.ResultColumn;
-import io.cinder.server.memory.StatementBudget;
+import io.cinder.server.memory.TokenBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.StatementParser;
 import io.cinder.sql.statement.TokenCursor;
@@ -16,12 +15,10 @@ import io.cinder.sql.statement.UnsupportedStatements;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -31,17 +28,10 @@ import org.slf4j.LoggerFactory;
 public final class StatementService {
     private static final Logger LOG = LoggerFactory.getLogger(StatementService.class);
 
-    /// A statement of this length or more can hold about 100 MB of text and tokens.
-    private static final int LARGE_STATEMENT_LENGTH = 256 << 10;
-
-    /// The characters of all running statements: one large statement per GiB of heap.
-    private static final int MAX_TOTAL_LENGTH =
-            Math.toIntExact(Runtime.getRuntime().maxMemory() / ((1 << 30) / LARGE_STATEMENT_LENGTH));
-
     /// Unlike the other settings of a dump file, this one decides what its text means.
     private static final Pattern VERSIONED_SET_NAMES = Pattern.compile("(?i)/\\*!\\d*+ (SET NAMES \\w+)");
 
-    private final Semaphore characterPermits = new Semaphore(MAX_TOTAL_LENGTH, true);
+    private final TokenBudget tokenBudget;
     private final NodeContext node;
     private final Authenticator authenticator;
     private final SessionRegistry sessions = new SessionRegistry();
@@ -65,7 +55,9 @@ public final class StatementService {
         }
     }
 
-    public StatementService(NodeContext node, Authenticator authenticator, PrometheusRegistry registry) {
+    public StatementService(
+            NodeContext node, Authenticator authenticator, TokenBudget tokenBudget, PrometheusRegistry registry) {
+        this.tokenBudget = tokenBudget;
         this.node = node;
         this.authenticator = authenticator;
         this.statementCounter = Counter.builder()
@@ -106,9 +98,7 @@ public final class StatementService {
         String sql = context.getSql();
         session.setRunningStatement(context);
         try {
-            if (sql.length() > StatementBudget.UNCOUNTED_BYTES) {
-                admitLargeStatement(context);
-            }
+            context.addCleanupAction(tokenBudget.reserveTokens(sql, context::checkNotCancelled)::close);
             context.refreshAccount(authenticator);
             StatementResult result = dispatchStatement(new TokenCursor(sql), context);
             if (result instanceof StatementResult.Done done && done.affectedRowCount() > 0) {
@@ -127,14 +117,6 @@ public final class StatementService {
             session.setRunningStatement(null);
             context.runCleanupActions();
         }
-    }
-
-    private void admitLargeStatement(StatementContext context) {
-        int permitCount = Math.min(context.getSql().length(), Math.min(LARGE_STATEMENT_LENGTH, MAX_TOTAL_LENGTH));
-        while (!Uninterruptibles.tryAcquireUninterruptibly(characterPermits, permitCount, Duration.ofMillis(100))) {
-            context.checkNotCancelled();
-        }
-        context.addCleanupAction(() -> characterPermits.release(permitCount));
     }
 
     private StatementResult dispatchStatement(TokenCursor tokens, StatementContext context) {

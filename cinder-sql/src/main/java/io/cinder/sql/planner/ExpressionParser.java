@@ -28,7 +28,11 @@ public final class ExpressionParser {
                 "SELECT (%s), TRUE FROM `%s`".formatted(expression.text(), TABLE_NAME),
                 expression.constants());
         RelNode root = LogicalPlanner.planQuery(
-                        query, TABLE_NAME, List.of(new SourceTable(TABLE_NAME, TABLE_NAME, inputColumns)), (_, _) -> {})
+                        query,
+                        TABLE_NAME,
+                        List.of(new SourceTable(TABLE_NAME, TABLE_NAME, inputColumns)),
+                        (_, _) -> {},
+                        PlanningBudget.createStandalone(query))
                 .root();
         List<DataType> inputTypes = inputColumns.stream().map(Column::type).toList();
         return inlineProjections(root, new RexTranslator(binder, query.constants(), inputTypes), text)

@@ -9,7 +9,7 @@ import org.apache.calcite.tools.RelBuilder;
 import org.jspecify.annotations.Nullable;
 
 /// Represents an empty relation as `LIMIT 0` of its input. Calcite would drop the input, and with it the column types.
-final class InputPreservingRelBuilder extends RelBuilder {
+class InputPreservingRelBuilder extends RelBuilder {
     InputPreservingRelBuilder(RelOptCluster cluster, @Nullable RelOptSchema schema) {
         super(Contexts.empty(), cluster, schema);
     }

@@ -7,9 +7,14 @@ import org.apache.calcite.rel.RelNode;
 
 /// The relational algebra of all queries with one normalized text. Threads share it, for reading only.
 ///
+/// @param nodeCount the size of `root` as a [PlanningBudget] counts it
 /// @param selectItemIndexes by column index, the select item of each column that has no name of its own
 public record LogicalPlan(
-        RelNode root, List<SourceTable> tables, List<String> fieldNames, Map<Integer, Integer> selectItemIndexes) {
+        RelNode root,
+        long nodeCount,
+        List<SourceTable> tables,
+        List<String> fieldNames,
+        Map<Integer, Integer> selectItemIndexes) {
     public List<String> getColumnNames(NormalizedQuery query) {
         List<String> names = new ArrayList<>(fieldNames);
         List<String> itemTexts = query.getSelectItemTexts();

@@ -30,6 +30,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.rules.CoreRules;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.rex.RexBuilder;
@@ -50,8 +51,6 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
-import org.apache.calcite.sql2rel.SqlToRelConverter;
-import org.apache.calcite.sql2rel.StandardConvertletTable;
 import org.apache.calcite.sql2rel.TopDownGeneralDecorrelator;
 import org.apache.calcite.tools.RelBuilder;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +66,7 @@ public final class LogicalPlanner {
             .withConformance(CONFORMANCE)
             .withIdentifierExpansion(true)
             .withDefaultNullCollation(NullCollation.LOW);
-    private static final SqlToRelConverter.Config CONVERTER_CONFIG = SqlToRelConverter.config()
-            .withRelBuilderFactory(InputPreservingRelBuilder::new)
-            .withInSubQueryThreshold(Integer.MAX_VALUE);
+
     private static final List<RelOptRule> SUBQUERY_RULES = configureRules(
             CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
             CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE,
@@ -89,16 +86,28 @@ public final class LogicalPlanner {
             NormalizedQuery query,
             @Nullable String database,
             List<SourceTable> tables,
-            BiConsumer<String, String> checkAccess) {
+            BiConsumer<String, String> checkAccess,
+            PlanningBudget budget) {
         try {
-            SqlNode statement = requireNonNull(
-                    SqlParser.create(query.text(), PARSER_CONFIG).parseQuery().accept(new EstimateDefaults()));
+            SqlNode syntaxTree = SqlParser.create(query.text(), PARSER_CONFIG).parseQuery();
+            budget.checkTree(syntaxTree);
+            SqlNode statement = requireNonNull(syntaxTree.accept(new EstimateDefaults()));
             CalciteCatalogReader catalog = createCatalogReader(database, tables);
             return planStatement(
-                    statement, catalog, new QueryValidator(catalog, VALIDATOR_CONFIG, database, checkAccess));
+                    statement,
+                    catalog,
+                    new QueryValidator(catalog, VALIDATOR_CONFIG, database, checkAccess, budget),
+                    budget);
         } catch (SqlParseException failure) {
             throw convertSyntaxError(query, failure);
-        } catch (CalciteException failure) {
+        } catch (RuntimeException failure) {
+            // Calcite wraps some of the exceptions that the budget throws.
+            if (Throwables.getRootCause(failure) instanceof CinderException refusal) {
+                throw refusal;
+            }
+            if (!(failure instanceof CalciteException)) {
+                throw failure;
+            }
             String message = String.valueOf(Throwables.getRootCause(failure).getMessage());
             boolean isMissingTable = message.startsWith("Object '");
             throw new CinderException(
@@ -148,12 +157,17 @@ public final class LogicalPlanner {
                 CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
     }
 
-    private static LogicalPlan planStatement(SqlNode statement, CalciteCatalogReader catalog, SqlValidator validator) {
+    private static LogicalPlan planStatement(
+            SqlNode statement, CalciteCatalogReader catalog, SqlValidator validator, PlanningBudget budget) {
         Iterator<Integer> unnamedItems = findUnnamedItems(statement).iterator();
         RelOptCluster cluster = RelOptCluster.create(
                 new HepPlanner(HepProgram.builder().build()), new RexBuilder(catalog.getTypeFactory()));
-        RelRoot root = new SqlToRelConverter(
-                        null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, CONVERTER_CONFIG)
+        // Calcite requests a new instance after each rewrite, also in the planners that the decorrelator creates.
+        cluster.setMetadataQuerySupplier(() -> {
+            budget.checkActive();
+            return RelMetadataQuery.instance();
+        });
+        RelRoot root = new BoundedConverter(validator, catalog, cluster, budget)
                 .convertQuery(validator.validate(statement), false, true);
 
         List<String> fieldNames = root.validatedRowType.getFieldNames();
@@ -163,19 +177,30 @@ public final class LogicalPlanner {
                 selectItemIndexes.put(index, unnamedItems.next());
             }
         }
-        RelNode withoutSubqueries = applyRules(root.project(), SUBQUERY_RULES);
+        RelNode withoutSubqueries = applyRules(root.project(), SUBQUERY_RULES, budget);
+        RelNode optimized = optimizePlan(withoutSubqueries, budget);
+        // A cached plan must not retain the budget of its first query.
+        cluster.setMetadataQuerySupplier(RelMetadataQuery::instance);
         return new LogicalPlan(
-                optimizePlan(withoutSubqueries),
+                optimized,
+                budget.checkTree(optimized),
                 streamTables(withoutSubqueries).distinct().toList(),
                 fieldNames,
                 selectItemIndexes);
     }
 
-    private static RelNode optimizePlan(RelNode plan) {
-        RelBuilder builder = new InputPreservingRelBuilder(plan.getCluster(), null);
+    private static RelNode optimizePlan(RelNode plan, PlanningBudget budget) {
+        RelBuilder builder = new InputPreservingRelBuilder(plan.getCluster(), null) {
+            @Override
+            public RelNode build() {
+                RelNode result = super.build();
+                budget.checkTree(result);
+                return result;
+            }
+        };
         // Calcite's default decorrelator turns an uncorrelated EXISTS beside a correlated one into TRUE.
         RelNode decorrelated = hasCorrelation(plan) ? TopDownGeneralDecorrelator.decorrelateQuery(plan, builder) : plan;
-        return new RelFieldTrimmer(null, builder).trim(applyRules(decorrelated, FILTER_RULES));
+        return new RelFieldTrimmer(null, builder).trim(applyRules(decorrelated, FILTER_RULES, budget));
     }
 
     private static boolean hasCorrelation(RelNode node) {
@@ -190,11 +215,20 @@ public final class LogicalPlanner {
                 .toList();
     }
 
-    private static RelNode applyRules(RelNode plan, List<RelOptRule> rules) {
+    private static RelNode applyRules(RelNode plan, List<RelOptRule> rules, PlanningBudget budget) {
+        budget.checkTree(plan);
         var planner =
-                new HepPlanner(HepProgram.builder().addRuleCollection(rules).build());
+                new HepPlanner(HepProgram.builder().addRuleCollection(rules).build()) {
+                    // Runs before each rule, which may double the plan by using a subquery twice.
+                    @Override
+                    public void checkCancel() {
+                        budget.checkTree(requireNonNull(getRoot()));
+                    }
+                };
         planner.setRoot(plan);
-        return planner.findBestExp();
+        RelNode result = planner.findBestExp();
+        budget.checkTree(result);
+        return result;
     }
 
     private static Stream<SourceTable> streamTables(RelNode node) {

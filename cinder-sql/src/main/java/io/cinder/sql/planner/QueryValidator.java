@@ -30,22 +30,40 @@ import org.jspecify.annotations.Nullable;
 final class QueryValidator extends SqlValidatorImpl {
     private static final int JOIN_CONDITION_OPERAND_INDEX = 5;
 
+    private final PlanningBudget budget;
     private final @Nullable String database;
     private final BiConsumer<String, String> checkAccess;
+    private long expandedColumnCount;
 
     QueryValidator(
             CalciteCatalogReader catalog,
             Config config,
             @Nullable String database,
-            BiConsumer<String, String> checkAccess) {
+            BiConsumer<String, String> checkAccess,
+            PlanningBudget budget) {
         super(new OpaqueOperatorTable(), catalog, catalog.getTypeFactory(), config);
         this.database = database;
         this.checkAccess = checkAccess;
+        this.budget = budget;
+    }
+
+    /// Validation replaces each use of an alias with its expression.
+    @Override
+    protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
+        super.validateSelect(select, targetRowType);
+        budget.checkTree(select);
+    }
+
+    @Override
+    public RelDataType deriveType(SqlValidatorScope scope, SqlNode expression) {
+        budget.checkActive();
+        return super.deriveType(scope, expression);
     }
 
     /// A table is authorized before its columns are used, and also if it is missing, so errors reveal no names.
     @Override
     protected void validateNamespace(SqlValidatorNamespace namespace, RelDataType targetRowType) {
+        budget.checkActive();
         try {
             super.validateNamespace(namespace, targetRowType);
         } catch (CalciteException failure) {
@@ -90,6 +108,8 @@ final class QueryValidator extends SqlValidatorImpl {
 
     private List<SqlNode> excludeHiddenColumns(SqlNode star, SqlSelect select) {
         SqlNodeList columns = expandStar(SqlNodeList.of(star), select, false);
+        expandedColumnCount += columns.size();
+        budget.ensureNodeCount(expandedColumnCount);
         List<SqlNode> visibleColumns =
                 columns.stream().filter(column -> !isHidden(column, select)).toList();
         return visibleColumns.size() == columns.size() ? List.of(star) : visibleColumns;

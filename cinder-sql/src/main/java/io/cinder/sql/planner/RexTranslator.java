@@ -33,6 +33,7 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
 
     public Expression translateExpression(RexNode node) {
         Expression expression = translateNode(node);
+        PlanningBudget.checkExpansion(node, expression);
         ConstantFolder.checkConstants(expression);
         if (expression.type().equals(HexLiterals.TYPE) && binder.mode() != ExpressionBinder.Mode.QUERY) {
             // As a string, 0x31 would be stored in a numeric column as 1.
