@@ -33,6 +33,9 @@ final class MembershipService {
     private final PeerProber prober;
     private long previousCommitIndex = Long.MAX_VALUE;
 
+    /// Includes transfers that are still queued, of which MicroRaft's state shows nothing.
+    private int pendingTransferCount;
+
     MembershipService(Scheduler scheduler, RaftSession session, PeerProber prober) {
         this.scheduler = scheduler;
         this.session = session;
@@ -113,9 +116,17 @@ final class MembershipService {
                 .filter(isEligible)
                 .filter(this::isResponsive)
                 .max(Comparator.comparingLong(member -> describeMember(member).logIndex()))
-                .map(successor -> session.trackCall(node.getApi().transferLeadership(successor), ErrorCode.NOT_LEADER)
-                        .handle((_, _) -> Empty.INSTANCE))
+                .map(this::startTransfer)
                 .orElse(CompletableFuture.completedFuture(Empty.INSTANCE));
+    }
+
+    private CompletableFuture<Empty> startTransfer(GroupMember successor) {
+        pendingTransferCount++;
+        return session.trackCall(node.getApi().transferLeadership(successor), ErrorCode.NOT_LEADER)
+                .handle((_, _) -> {
+                    pendingTransferCount--;
+                    return Empty.INSTANCE;
+                });
     }
 
     private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
@@ -173,7 +184,7 @@ final class MembershipService {
 
     /// A leadership transfer counts, because MicroRaft fails if its target is removed meanwhile.
     private boolean isChangePending() {
-        return node.getApi().getStatus() != RaftNodeStatus.ACTIVE || node.isTransferringLeadership();
+        return node.getApi().getStatus() != RaftNodeStatus.ACTIVE || pendingTransferCount > 0;
     }
 
     private void checkNoChangePending() {

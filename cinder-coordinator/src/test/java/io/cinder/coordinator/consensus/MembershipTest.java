@@ -75,6 +75,20 @@ class MembershipTest {
     }
 
     @Test
+    void keepsSuccessorWhenDropsOfLeaderAndSuccessorShareReadRound() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
+        Member leader = group.waitForLeader();
+        Member successor = group.listFollowers().getFirst();
+        successor.process.pause();
+        leader.checkRead();
+        for (Member member : List.of(leader, successor)) {
+            leader.addCallback(leader.sendRequest(new DropCoordinator(member.getName())), _ -> {});
+        }
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(group.callLeader(new ListCoordinators()).coordinators()).hasSize(5);
+    }
+
+    @Test
     void refusesChangesThatCouldStopTheGroup() {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
         List<Member> followers = group.listFollowers();
