@@ -32,3 +32,11 @@ protocol can tell this from an old disk, so the operator has to supply that fact
 | A setting or a start flag | Not built. It would stay in a service file, and admit an old disk years later. |
 | A marker file, written while the process is stopped | Not built. A backup could contain it. |
 | A request to the waiting process | **Built.** It evaluates the rule once, with its own disk as a witness, and stores nothing. |
+
+In the consensus simulation, an operator who asserts every disk after each fault causes a safety violation in 5 of 200 seeds with
+3 members. One who asserts only current disks causes none in 400. These runs found two further faults:
+
+- The first version accepted the assertion while a cluster was being created. Two members then started without the third, and
+  one damaged disk looked like two. It now applies only once some log has an entry.
+- Concurrent drops of the leader and its successor crashed the leader: the check for a running leadership transfer missed one that
+  was still queued.

@@ -125,7 +125,11 @@ final class RestartRule {
 
     /// A current disk has forgotten nothing, so its member needs only the majority that Raft needs.
     private boolean isInIntactMajority(MemberList list) {
-        return local.diskState() == DiskState.INTACT
+        // A group that started before all disks were initialized would mistake the empty one for a lost one.
+        boolean groupStarted =
+                statuses.stream().anyMatch(status -> !status.lastPosition().equals(LogPosition.ZERO));
+        return groupStarted
+                && local.diskState() == DiskState.INTACT
                 && list.voters().stream().filter(this::isIntact).count()
                         > list.voters().size() / 2;
     }

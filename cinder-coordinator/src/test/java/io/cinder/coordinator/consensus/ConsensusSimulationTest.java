@@ -29,6 +29,21 @@ class ConsensusSimulationTest {
                 seed -> new FaultScenario(seed, memberCount, RestartRuleBypass::new).runScenario());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void staysSafeWhenOperatorAssertsCurrentDisks(int memberCount) {
+        assertAllSeedsPass(seed -> new FaultScenario(seed, memberCount, UnaryOperator.identity())
+                .addDiskAssertions(/* truthful= */ true)
+                .runScenario());
+    }
+
+    @Test
+    void violatesSafetyIfOperatorAssertsOldDisk() {
+        assertSomeSeedViolatesSafety(seed -> new FaultScenario(seed, 3, UnaryOperator.identity())
+                .addDiskAssertions(/* truthful= */ false)
+                .runScenario());
+    }
+
     @Test
     void staysSafeWhilePartitionsInterruptMemberChanges() {
         assertAllSeedsPass(seed -> new MembershipScenario(seed, UnaryOperator.identity()).runScenario());

@@ -1,7 +1,7 @@
 package io.cinder.coordinator.consensus;
 
-
 import io.cinder.coordinator.consensus.SimulatedGroup.Member;
+import io.cinder.protocol.coordinator.JoinWithCurrentDisk;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedNetwork;
@@ -30,6 +30,8 @@ final class FaultScenario {
     private final Map<String, List<SimulatedDisk.Snapshot>> oldDisks = new HashMap<>();
     private final List<Consumer<Member>> faults = new ArrayList<>();
     private BooleanSupplier diskRepaired = () -> true;
+    private Member damagedMember;
+    private Runnable operator = () -> {};
 
     FaultScenario(long seed, int memberCount, UnaryOperator<Rpc> rpcDecorator) {
         simulation = new Simulation(seed);
@@ -64,6 +66,21 @@ final class FaultScenario {
         }
     }
 
+    /// Adds an operator who asserts after every step that the members' disks are current.
+    ///
+    /// @param truthful whether the operator omits the member whose disk is not
+    FaultScenario addDiskAssertions(boolean truthful) {
+        operator = () -> {
+            // A restarted member first reads its disk.
+            simulation.runFor(Duration.ofMillis(5));
+            group.getMembers().stream()
+                    .filter(member -> member.process.isRunning() && !member.process.isPaused())
+                    .filter(member -> !truthful || !member.equals(damagedMember) || diskRepaired.getAsBoolean())
+                    .forEach(member -> member.addCallback(member.sendRequest(new JoinWithCurrentDisk()), _ -> {}));
+        };
+        return this;
+    }
+
     /// Returns the trace hash.
     long runScenario() {
         for (int index = 0; index < FAULT_COUNT; index++) {
@@ -77,6 +94,7 @@ final class FaultScenario {
                 case 1, 2 -> group.getMembers().forEach(FaultScenario::repairMember);
                 default -> faults.get(random.nextInt(faults.size())).accept(member);
             }
+            operator.run();
             group.runClients(random.nextInt(1 << random.nextInt(7)));
         }
         checkProgress();
@@ -113,6 +131,7 @@ final class FaultScenario {
             default -> disk.restoreSnapshot(snapshots.get(random.nextInt(snapshots.size())));
         }
         member.restart();
+        damagedMember = member;
         long commitIndex = group.getCommitIndex();
         diskRepaired = () -> member.getAppliedIndex() > commitIndex
                 && member.log.findUnavailableReason().isEmpty();
