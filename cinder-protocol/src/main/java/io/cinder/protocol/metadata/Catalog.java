@@ -14,7 +14,8 @@ import java.util.Optional;
 /// @param featureLevel the cluster's [FeatureLevel]
 public record Catalog(
         long version, List<DatabaseDescriptor> databases, List<TableDescriptor> tables, int featureLevel) {
-    public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), FeatureLevel.LEVEL_1);
+    /// What a node knows before its first read. Its version differs from that of a new cluster, whose level is higher.
+    public static final Catalog EMPTY = new Catalog(-1, List.of(), List.of(), FeatureLevel.LEVEL_1);
 
     public Catalog {
         featureLevel = FeatureLevel.decodeLevel(featureLevel);
