@@ -51,6 +51,7 @@ import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.ShowTransactionStatement;
 import io.cinder.sql.statement.UserParser;
 import io.cinder.storage.NodeRegistration;
+import io.cinder.storage.store.StorageDevice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -73,7 +74,7 @@ public final class NodeServer {
     private final PushService pushes;
     private final DistributedQueryEngine engine;
 
-    private NodeServer(ServerProcess process, NodeOptions options) {
+    private NodeServer(ServerProcess process, NodeOptions options) throws IOException {
         this.process = process;
         this.options = options;
         cipher = new PropertyCipher(options.clusterSecret);
@@ -82,8 +83,15 @@ public final class NodeServer {
         var config =
                 NodeConfig.forMachine(process.environment, Runtime.getRuntime().availableProcessors());
         node = process.callOnEventLoop(() -> registerNode(process, options));
+        List<StorageDevice> devices = StorageDirectories.openDevices(options, process.environment);
         NodeServices services = process.callOnEventLoop(() -> NodeServices.start(
-                node, config, fileSources, this::connectToKafka, process.registry, ServerProcess::haltProcess));
+                node,
+                devices,
+                config,
+                fileSources,
+                this::connectToKafka,
+                process.registry,
+                ServerProcess::haltProcess));
         loader = services.loader();
         pushes = services.pushes();
         engine = services.engine();

@@ -12,7 +12,9 @@ import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.server.config.NodeConfig;
 import io.cinder.storage.StorageService;
+import io.cinder.storage.store.StorageDevice;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,12 +26,13 @@ public record NodeServices(
     /// @param onTermination gets the reason why the node cannot continue, which may precede the result
     public static CompletableFuture<NodeServices> start(
             NodeContext context,
+            List<StorageDevice> devices,
             NodeConfig config,
             FileSource.Factory fileSources,
             EventLog.Connector eventLogs,
             PrometheusRegistry registry,
             Consumer<CinderException> onTermination) {
-        var storage = new StorageService(context, config.storage(), registry);
+        var storage = new StorageService(context, devices, config.storage(), registry);
         var loader = new Loader(context, config.load(), registry);
         var pushes = new PushService(loader, registry);
         var engine = new DistributedQueryEngine(context, storage.getReplicaReader(), config.query(), registry);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /// Writes the configuration files of a new local cluster.
 final class ClusterInitializer {
@@ -46,6 +47,7 @@ final class ClusterInitializer {
                         || options.nodeSettings.containsKey(AUTHORITY_SETTING)
                                 == options.coordinatorSettings.containsKey(AUTHORITY_SETTING),
                 "All processes use TLS or none does: give the TLS settings with both --node-setting and --coordinator-setting");
+        checkArgument(options.diskCount > 0, "--disks=%s is not positive", options.diskCount);
         this.directory = directory;
         this.basePort = basePort;
         this.options = options;
@@ -131,6 +133,13 @@ final class ClusterInitializer {
             DurableFiles.createPrivateDirectory(importDirectory);
         }
         settings.put("import-directory", importDirectory.toAbsolutePath().toString());
+        if (options.diskCount > 1) {
+            settings.put(
+                    "storage-directories",
+                    IntStream.rangeClosed(1, options.diskCount)
+                            .mapToObj(number -> "disk-" + number)
+                            .collect(Collectors.joining(",")));
+        }
         if (options.rackCount > 0) {
             settings.put(
                     "rack",

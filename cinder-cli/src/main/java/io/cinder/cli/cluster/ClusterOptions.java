@@ -26,6 +26,13 @@ public final class ClusterOptions {
     public int rackCount;
 
     @Option(
+            names = "--disks",
+            paramLabel = "COUNT",
+            description =
+                    "Number of storage directories of each node: disk-1, disk-2 and so on in its data directory. Default: ${DEFAULT-VALUE}.")
+    public int diskCount = 1;
+
+    @Option(
             names = "--import-dir",
             paramLabel = "PATH",
             description =

@@ -1,6 +1,8 @@
 package io.cinder.server.config;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,6 +24,15 @@ public final class NodeOptions extends ServerOptions {
             description =
                     "Directory under which file:// paths of file loads must lie. Default: such paths are refused.")
     public @Nullable Path importDirectory;
+
+    @Option(
+            names = "--storage-directories",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "PATH",
+            description =
+                    "One directory on each disk for replicas, separated by commas; a relative path is under the data directory. Default: the data directory.")
+    public List<Path> storageDirectories = new ArrayList<>();
 
     /// Shorter than the 30 s that Kubernetes waits before it sends SIGKILL.
     @Option(

@@ -15,6 +15,7 @@ import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transport.Address;
 import io.cinder.server.NodeServices;
 import io.cinder.storage.NodeRegistration;
+import io.cinder.storage.store.StorageDevice;
 import io.cinder.testkit.SimulatedProcess;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
@@ -116,6 +117,7 @@ public final class SimulatedNode extends SimulatedServer {
     private CompletableFuture<NodeServices> startRegisteredNode(NodeContext context) {
         return NodeServices.start(
                 context,
+                List.of(StorageDevice.of(context.environment())),
                 settings.node(),
                 _ -> fileStore,
                 _ -> requireNonNull(eventLogFactory).apply(context.environment()),
