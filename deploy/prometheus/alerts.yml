@@ -83,7 +83,7 @@ groups:
           runbook: docs/runbook.md#replicas-lag
 
       - alert: CinderCompactionDebt
-        expr: cinder_storage_max_segment_count > 100
+        expr: cinder_storage_max_compaction_backlog > 100
         for: 10m
         labels:
           severity: warning

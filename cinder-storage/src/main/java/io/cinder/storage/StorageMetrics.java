@@ -48,6 +48,10 @@ final class StorageMetrics {
                 StorageStatistics::unsettledReplicaCount);
         registerGauge("segments", "Segments of all replicas", StorageStatistics::segmentCount);
         registerGauge("max_segment_count", "The most segments in one replica", StorageStatistics::maxSegmentCount);
+        registerGauge(
+                "max_compaction_backlog",
+                "The most small segments that wait for a merge in one replica",
+                StorageStatistics::maxCompactionBacklog);
         registerGauge("pending_parts", "Parts of loads that have no version", StorageStatistics::pendingPartCount);
         registerGauge("compactions_running", "Merges in progress", StorageStatistics::runningCompactionCount);
         registerGauge("stored_bytes", "Size of all live segments", StorageStatistics::storedBytes);
@@ -87,6 +91,7 @@ final class StorageMetrics {
                 gapReplicaCount + (int) compactingReplicaCount,
                 replicas.getTotalSegmentCount(),
                 replicas.getMaxSegmentCount(),
+                compactor.getMaxCompactionDebt(),
                 pending.getParts().size(),
                 compactor.getRunningCount(),
                 sumValues(onlineDisks, disk -> disk.getFileTable().getLiveBytes()),

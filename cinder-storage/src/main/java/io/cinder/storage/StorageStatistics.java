@@ -15,6 +15,7 @@ public record StorageStatistics(
         int unsettledReplicaCount,
         long segmentCount,
         int maxSegmentCount,
+        int maxCompactionBacklog,
         int pendingPartCount,
         int runningCompactionCount,
         long storedBytes,
@@ -27,7 +28,7 @@ public record StorageStatistics(
         List<DiskStatistics> disks,
         Totals totals) {
     static final StorageStatistics EMPTY =
-            new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new Totals(0, 0, 0, 0, 0));
+            new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new Totals(0, 0, 0, 0, 0));
 
     public record DiskStatistics(String name, boolean isOnline, long storedBytes, long usableBytes) {}
 

@@ -51,6 +51,42 @@ class CompactionTest {
     }
 
     @Test
+    void mergesOnOneReplicaWhenAnnouncementsOvertakePublishes() {
+        var cluster = new StorageCluster(15, StorageConfig.DEFAULT, 1);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        IntStream.of(1, 2)
+                .forEach(nodeIndex -> cluster.simulation
+                        .getNetwork()
+                        .blockLink(
+                                cluster.coordinatorProcess.getAddress(),
+                                cluster.getNode(nodeIndex).getAddress()));
+        cluster.runLoads(90, 300, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofMillis(300));
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(IntStream.of(1, 2).mapToObj(cluster::getStatistics))
+                .allMatch(statistics ->
+                        statistics.totals().compactedRowCount() == 0 && statistics.maxSegmentCount() < 30);
+        cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void waitsForWideMergeAndCopiesNothingWhileLoadsArriveEveryFiveSeconds() {
+        var cluster = new StorageCluster(16, StorageConfig.DEFAULT, 1);
+        for (int index = 0; index < 55; index++) {
+            cluster.runLoads(1, 300, ALL_NODES);
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+        }
+
+        StorageStatistics statistics = cluster.getStatistics(0);
+        assertThat(statistics.maxSegmentCount()).isEqualTo(55);
+        assertThat(statistics.logLiveBytes()).isGreaterThan(statistics.storedBytes() * 9 / 10);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isOne();
+    }
+
+    @Test
     void mergesOnceWhileTheFirstReplicaIsStillMerging() {
         var cluster = new StorageCluster(13, StorageConfig.DEFAULT, 1);
         IntStream.of(ALL_NODES)

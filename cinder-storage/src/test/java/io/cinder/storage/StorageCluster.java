@@ -46,7 +46,7 @@ final class StorageCluster {
     /// Small enough that a few loads use every kind of file, merge and transfer.
     static final StorageConfig SMALL_CONFIG = new StorageConfig(
             new FileConfig(16 << 10, 32 << 10, 16 << 10, 4 << 10, 3, Duration.ofSeconds(1)),
-            new CompactionConfig(8, 4, 40, Duration.ofMillis(500), 8, 256 << 10, 1 << 30),
+            new CompactionConfig(8, 4, 40, Duration.ofMillis(500), 64 << 10, 4, 8, 256 << 10, 1 << 30),
             new RepairConfig(Duration.ofSeconds(1), 2 << 10, 2),
             Duration.ofMillis(200),
             Duration.ofMillis(300),

@@ -34,8 +34,7 @@ record SteadyScenario(BenchContext context) {
         report.addFigure("clientCpuSeconds", clientCpuSeconds);
         report.addWithMinimum("settled", settled ? 1 : 0, 1);
         report.addFigure("settleSeconds", settleSeconds);
-        report.addWithMaximum(
-                "maxSegmentsPerReplica", after.getMaxSegmentCount(), BenchContext.MAX_SETTLED_SEGMENT_COUNT);
+        report.addCount("maxSegmentsPerReplica", after.getMaxSegmentCount());
         double storedMegabytes = (after.getStoredMegabytes() - before.getStoredMegabytes())
                 / context.database().getReplicaCount();
         report.addFigure("storedMbPerCopy", storedMegabytes);

@@ -91,6 +91,8 @@ record ClusterSettings(
                 /* idleSegmentCount= */ 3,
                 /* maxSegmentCount= */ 4 * activeSegmentCount,
                 /* idleDelay= */ Duration.ofSeconds(1),
+                /* largeSegmentBytes= */ 1 << (10 + activeSegmentCount % 5),
+                /* largeSegmentCount= */ 4,
                 /* maxFanIn= */ random.nextInt(4, 16),
                 /* maxMergeBytes= */ 1 << 20,
                 /* memoryBytes= */ activeSegmentCount % 4 == 0 ? 8 << 10 : 1 << 30);

@@ -6,11 +6,13 @@ import io.cinder.storage.file.DiskMonitor;
 import io.cinder.storage.segment.MergePlanner;
 import java.time.Duration;
 
-/// When and how widely a replica's segments are merged. The counts exclude segments of the final size.
+/// When and how widely a replica's segments are merged. The first three counts are of *small* segments.
 ///
 /// @param activeSegmentCount a replica that receives loads is merged above this count
-/// @param idleSegmentCount a replica that has received no load for `idleDelay` is merged above this count
+/// @param idleSegmentCount a replica that has received no load for at least `idleDelay` is merged above this count
 /// @param maxSegmentCount a replica refuses prepares, and postpones background repair, from this count
+/// @param largeSegmentBytes from this size, a segment is not small
+/// @param largeSegmentCount the large segments of a replica that are not final are merged above this count
 /// @param maxFanIn the most segments in one merge
 /// @param maxMergeBytes the most input bytes of one merge; a segment of a quarter of this has its final size
 /// @param memoryBytes for the inputs of all running merges; it lowers the fan-in of segments with long strings
@@ -19,6 +21,8 @@ public record CompactionConfig(
         int idleSegmentCount,
         int maxSegmentCount,
         Duration idleDelay,
+        long largeSegmentBytes,
+        int largeSegmentCount,
         int maxFanIn,
         long maxMergeBytes,
         long memoryBytes) {
@@ -32,6 +36,11 @@ public record CompactionConfig(
             150,
             // Longer than the intervals within a burst of loads.
             Duration.ofSeconds(2),
+            // Several row groups, of which a narrow key range reads one. One merge of pushes of 1 MB or more reaches
+            // it.
+            8 << 20,
+            // A second merge costs as much as the first and gains little, so it waits until a tablet has gigabytes.
+            256,
             // A merge holds one row group per input; the cost per row is about the same from 32 to 128 inputs.
             128,
             // The disk reserve holds four such merges.

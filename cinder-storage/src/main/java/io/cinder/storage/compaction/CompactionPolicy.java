@@ -5,6 +5,7 @@ import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 
@@ -13,22 +14,25 @@ import java.util.Set;
 /// Nothing is merged until the count exceeds its limit. The smallest segments are then merged, up to the point where
 /// adding the next would lower the *effective fan-in*: the exponential of the entropy of the input sizes. It is `n` for
 /// `n` equal inputs and near 1 if one input dominates, so size tiers form without fixed boundaries.
+///
+/// Small and large segments have separate limits, because only small ones make a scan or a checkpoint slow.
 final class CompactionPolicy {
+    enum SizeClass {
+        SMALL,
+        LARGE,
+        FINAL
+    }
+
     private final CompactionConfig config;
 
     CompactionPolicy(CompactionConfig config) {
         this.config = config;
     }
 
-    long getFinalSegmentBytes() {
-        return config.maxMergeBytes() / 4;
-    }
-
-    /// Returns the number of segments that have not reached their final size.
-    int countMergeableSegments(List<Rowset> rowsets) {
+    int countSegments(Collection<Rowset> rowsets, SizeClass sizeClass) {
         int segmentCount = 0;
         for (Rowset rowset : rowsets) {
-            segmentCount += isMergeable(rowset) ? rowset.getSegmentCount() : 0;
+            segmentCount += getSizeClass(rowset) == sizeClass ? rowset.getSegmentCount() : 0;
         }
         return segmentCount;
     }
@@ -36,15 +40,29 @@ final class CompactionPolicy {
     /// Returns the inputs of the next merge, or nothing if none is due.
     ///
     /// @param unavailable the rowsets that cannot be inputs, as those of running merges
-    /// @param segmentCountLimit for the other rowsets, a quarter less, so that a second merge is not a narrow one
-    List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, int segmentCountLimit) {
-        if (countMergeableSegments(rowsets) <= segmentCountLimit) {
+    List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, int smallCountLimit, int largeCountLimit) {
+        List<Rowset> inputs = selectInputs(rowsets, unavailable, SizeClass.SMALL, smallCountLimit);
+        return inputs.isEmpty() ? selectInputs(rowsets, unavailable, SizeClass.LARGE, largeCountLimit) : inputs;
+    }
+
+    /// Returns whether an idle replica with `rowsets` needs no merge.
+    boolean isSettled(List<Rowset> rowsets) {
+        return countSegments(rowsets, SizeClass.SMALL) <= config.idleSegmentCount()
+                && countSegments(rowsets, SizeClass.LARGE) <= config.largeSegmentCount();
+    }
+
+    /// @param segmentCountLimit for the available rowsets, a quarter less, so that a second merge is not a narrow one
+    private List<Rowset> selectInputs(
+            List<Rowset> rowsets, Set<Rowset> unavailable, SizeClass sizeClass, int segmentCountLimit) {
+        // A merge takes only a few of the large segments, so the inputs of running ones must not start further ones.
+        int mergingCount = sizeClass == SizeClass.LARGE ? countSegments(unavailable, sizeClass) : 0;
+        if (countSegments(rowsets, sizeClass) - mergingCount <= segmentCountLimit) {
             return List.of();
         }
         List<Rowset> candidates = new ArrayList<>(rowsets);
-        candidates.removeIf(rowset -> !isMergeable(rowset) || unavailable.contains(rowset));
+        candidates.removeIf(rowset -> getSizeClass(rowset) != sizeClass || unavailable.contains(rowset));
         int minFanIn = Math.max(2, segmentCountLimit / 4);
-        if (countMergeableSegments(candidates) < Math.max(minFanIn, segmentCountLimit - minFanIn)) {
+        if (countSegments(candidates, sizeClass) < Math.max(minFanIn, segmentCountLimit - minFanIn)) {
             return List.of();
         }
         List<Rowset> sorted = sortBySegmentSize(candidates);
@@ -110,8 +128,12 @@ final class CompactionPolicy {
         return bestCount;
     }
 
-    private boolean isMergeable(Rowset rowset) {
-        return rowset.getSizeBytes() < getFinalSegmentBytes() * rowset.getSegmentCount();
+    private SizeClass getSizeClass(Rowset rowset) {
+        long sizeBytes = getMeanSegmentBytes(rowset);
+        if (sizeBytes >= config.maxMergeBytes() / 4) {
+            return SizeClass.FINAL;
+        }
+        return sizeBytes >= config.largeSegmentBytes() ? SizeClass.LARGE : SizeClass.SMALL;
     }
 
     private static long getMeanSegmentBytes(Rowset rowset) {

@@ -1,6 +1,8 @@
 package io.cinder.storage.compaction;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
@@ -10,6 +12,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.replica.ClaimMerge;
+import io.cinder.storage.compaction.CompactionPolicy.SizeClass;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Replica;
@@ -25,6 +28,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,8 +55,6 @@ public final class Compactor {
 
     private static final int STAGGER_STEP_COUNT = 8;
 
-    /// A merge of this size takes about 100 ms. Larger ones leave a worker free for the small merges of hot replicas.
-    private static final long LARGE_MERGE_BYTES = 16 << 20;
     /// With less, fewer merges run at once, because narrow ones would rewrite long strings many times.
     private static final long MIN_MERGE_MEMORY_BYTES = 20 << 20;
 
@@ -72,7 +74,7 @@ public final class Compactor {
     private final MergeListener listener;
     private final PeerClaims peerClaims;
     private final int maxRunningCount;
-    /// The replicas above the idle segment count. Others cost nothing here.
+    /// The replicas that receive loads or need a merge. Others cost nothing here.
     private final Map<Replica, Candidate> candidates = new LinkedHashMap<>();
     private final LinkedHashSet<Candidate> queue = new LinkedHashSet<>();
 
@@ -118,20 +120,34 @@ public final class Compactor {
 
     /// Returns the replicas that are being merged, or will be if no further load arrives.
     public Set<Replica> getUnsettledReplicas() {
-        return Collections.unmodifiableSet(candidates.keySet());
+        return Collections.unmodifiableSet(Maps.filterValues(candidates, candidate -> !isSettled(candidate))
+                .keySet());
     }
 
     public long getCompactedRowCount() {
         return compactedRowCount;
     }
 
-    /// Returns the segment count by which loaders pace themselves. Beyond the count that starts a merge, it excludes
-    /// segments of the final size.
+    /// Returns the segment count by which loaders pace themselves. It leaves out large segments, and the inputs of
+    /// large
+    /// merges that are running here or on a peer: those take long even when compaction keeps up.
     public int getCompactionDebt(Replica replica) {
-        return replica.getSegmentCount() <= config.activeSegmentCount()
-                        || replica.getSizeBytes() < policy.getFinalSegmentBytes()
-                ? replica.getSegmentCount()
-                : policy.countMergeableSegments(replica.getRowsets());
+        int segmentCount = policy.countSegments(replica.getRowsets(), SizeClass.SMALL);
+        Candidate candidate = candidates.get(replica);
+        if (candidate == null || segmentCount <= config.activeSegmentCount()) {
+            return segmentCount;
+        }
+        Set<Rowset> merging = findMergingRowsets(candidate);
+        return sumSizeBytes(merging) < config.largeSegmentBytes()
+                ? segmentCount
+                : Math.max(0, segmentCount - policy.countSegments(merging, SizeClass.SMALL));
+    }
+
+    public int getMaxCompactionDebt() {
+        return candidates.keySet().stream()
+                .mapToInt(this::getCompactionDebt)
+                .max()
+                .orElse(0);
     }
 
     public boolean isOverLimit(Replica replica) {
@@ -148,25 +164,30 @@ public final class Compactor {
 
     /// Starts the merges that have become due with time: those of idle replicas, and retries.
     public void startDueMerges() {
-        candidates
-                .values()
-                .removeIf(candidate -> candidate.runningCount == 0
-                        && policy.countMergeableSegments(candidate.replica.getRowsets()) <= config.idleSegmentCount());
-        queue.addAll(candidates.values());
+        long nowNanos = environment.scheduler().getNanoTime();
+        candidates.values().removeIf(candidate -> candidate.loads.isExpired(nowNanos) && isSettled(candidate));
+        queue.addAll(Collections2.filter(candidates.values(), candidate -> !isSettled(candidate)));
         dispatchMerges();
     }
 
+    private boolean isSettled(Candidate candidate) {
+        return candidate.runningCount == 0 && policy.isSettled(candidate.replica.getRowsets());
+    }
+
     private void handleReplicaChange(Replica replica) {
-        if (replica.getSegmentCount() <= config.idleSegmentCount()) {
+        if (replica.getSegmentCount() == 0) {
             return;
         }
         long nowNanos = environment.scheduler().getNanoTime();
-        Candidate candidate = candidates.computeIfAbsent(replica, _ -> new Candidate(replica, nowNanos));
+        Candidate candidate =
+                candidates.computeIfAbsent(replica, _ -> new Candidate(replica, config.idleDelay(), nowNanos));
         if (candidate.publishedVersion != replica.getPublishedVersion()) {
             candidate.publishedVersion = replica.getPublishedVersion();
-            candidate.lastLoadNanos = nowNanos;
+            candidate.loads.recordWrite(nowNanos);
         }
-        if (replica.getSegmentCount() > getActiveSegmentCount(replica) && queue.add(candidate) && !dispatchScheduled) {
+        if (replica.getSegmentCount() > staggerLimit(config.activeSegmentCount(), replica)
+                && queue.add(candidate)
+                && !dispatchScheduled) {
             // The rest of a batch of publish events is applied first, which widens the merge.
             dispatchScheduled = true;
             environment.scheduler().execute(() -> {
@@ -182,7 +203,8 @@ public final class Compactor {
             List<Rowset> inputs = selectInputs(candidate);
             long inputBytes = sumSizeBytes(inputs);
             StorageDisk disk = candidate.replica.selectDisk();
-            boolean large = inputBytes >= LARGE_MERGE_BYTES;
+            // Large merges leave a worker free for those of tiny loads, which reach the segment limit sooner.
+            boolean large = inputBytes >= config.largeSegmentBytes();
             if (!inputs.isEmpty()
                     && inputBytes < disk.getMonitor().getUsableBytes()
                     && (!large || runningLargeCount < Math.max(1, maxRunningCount - 1))) {
@@ -193,7 +215,7 @@ public final class Compactor {
         }
     }
 
-    private static long sumSizeBytes(List<Rowset> rowsets) {
+    private static long sumSizeBytes(Collection<Rowset> rowsets) {
         long sizeBytes = 0;
         for (Rowset rowset : rowsets) {
             sizeBytes += rowset.getSizeBytes();
@@ -207,23 +229,31 @@ public final class Compactor {
             return List.of();
         }
         Replica replica = candidate.replica;
-        long idleDelayNanos = config.idleDelay().toNanos() * (2 + getRank(replica)) / 2;
-        Set<Rowset> unavailable = new HashSet<>(candidate.mergingRowsets);
-        unavailable.addAll(peerClaims.findClaimedRowsets(replica));
-        boolean idle = unavailable.isEmpty() && nowNanos - candidate.lastLoadNanos >= idleDelayNanos;
+        long rankDelayNanos = config.idleDelay().toNanos() * getRank(replica) / 2;
+        Set<Rowset> merging = findMergingRowsets(candidate);
+        boolean idle = merging.isEmpty() && candidate.loads.isIdle(nowNanos - rankDelayNanos);
         return policy.selectInputs(
-                replica.getRowsets(), unavailable, idle ? config.idleSegmentCount() : getActiveSegmentCount(replica));
+                replica.getRowsets(),
+                merging,
+                idle ? config.idleSegmentCount() : staggerLimit(config.activeSegmentCount(), replica),
+                idle ? config.largeSegmentCount() : staggerLimit(config.largeSegmentCount(), replica));
+    }
+
+    private Set<Rowset> findMergingRowsets(Candidate candidate) {
+        Set<Rowset> merging = new HashSet<>(candidate.mergingRowsets);
+        merging.addAll(peerClaims.findClaimedRowsets(candidate.replica));
+        return merging;
     }
 
     private static int getRank(Replica replica) {
         return Math.min(replica.getMergeRank(), MAX_RANK);
     }
 
-    private int getActiveSegmentCount(Replica replica) {
+    private static int staggerLimit(int segmentCount, Replica replica) {
         double ratio = getRank(replica) == 0
                 ? STAGGER_RATIO * Math.floorMod(replica.getTabletId().value(), STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT
                 : RANK_SEGMENT_COUNT_RATIO * getRank(replica);
-        return (int) (config.activeSegmentCount() * (1 + ratio));
+        return (int) (segmentCount * (1 + ratio));
     }
 
     private void startMerge(Merge merge) {
@@ -278,7 +308,7 @@ public final class Compactor {
     /// Returns the input bytes that one merge may hold. While memory is scarce, merges are narrower but still run.
     private long reserveInputBytes(MemoryReservation memory, List<SegmentSelection> segments) {
         long inputBytes = MergePlanner.sumRowGroupBytes(Lists.transform(segments, SegmentSelection::segment));
-        long neededBytes = MergePlanner.INPUT_COPY_COUNT * Math.min(inputBytes, config.memoryBytes() / maxRunningCount);
+        long neededBytes = MergePlanner.INPUT_COPY_COUNT * Math.min(inputBytes, config.memoryBytes());
         return memory.addAvailableBytes(memoryPool.getGuaranteedBytes() / maxRunningCount, neededBytes)
                 / MergePlanner.INPUT_COPY_COUNT;
     }
@@ -300,12 +330,14 @@ public final class Compactor {
     private static final class Candidate {
         final Replica replica;
         final Set<Rowset> mergingRowsets = new HashSet<>();
+        final IdleDetector loads;
         long publishedVersion;
-        long lastLoadNanos;
+
         long retryNanos;
         int runningCount;
 
-        Candidate(Replica replica, long nowNanos) {
+        Candidate(Replica replica, Duration idleDelay, long nowNanos) {
+            this.loads = new IdleDetector(idleDelay, nowNanos);
             this.replica = replica;
             this.retryNanos = nowNanos;
         }

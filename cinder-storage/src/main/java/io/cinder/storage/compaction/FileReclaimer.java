@@ -5,6 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.storage.file.DataFile;
+import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
@@ -18,6 +19,7 @@ import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +32,16 @@ public final class FileReclaimer {
     /// Bounds the time for which one pass occupies a worker.
     private static final long MAX_PASS_BYTES = 128 << 20;
 
+    /// Holds the unmerged segments of a dozen hot replicas.
+    private static final int MAX_RETAINED_LOG_FILE_COUNT = 64;
+
     private final StorageDisk disk;
     private final SegmentStore segmentStore;
     private final ReplicaStore replicas;
     private final PendingStore pending;
     private final RowsetVerifier verifier;
     private final Duration reclaimDelay;
+    private final IdleDetector appends;
     private boolean running;
 
     public FileReclaimer(
@@ -51,6 +57,8 @@ public final class FileReclaimer {
         this.pending = pending;
         this.verifier = verifier;
         this.reclaimDelay = reclaimDelay;
+        this.appends =
+                new IdleDetector(reclaimDelay, disk.getEnvironment().scheduler().getNanoTime());
     }
 
     /// Starts a pass over the files that are due, unless one is running.
@@ -84,8 +92,10 @@ public final class FileReclaimer {
     private Set<DataFile> selectFiles() {
         Set<DataFile> files = new LinkedHashSet<>();
         long remainingBytes = Math.min(MAX_PASS_BYTES, disk.getMonitor().getUsableBytes() / 2);
-        for (DataFile file : disk.getFileTable().listActiveFiles()) {
-            if (isDue(file) && !file.isMissing()) {
+        List<DataFile> activeFiles = List.copyOf(disk.getFileTable().listActiveFiles());
+        List<DataFile> retainedFiles = selectRetainedLogFiles(activeFiles);
+        for (DataFile file : activeFiles) {
+            if (isDue(file, retainedFiles) && !file.isMissing()) {
                 disk.getDirectory().sealSharedFile(file);
                 if (file.getLiveBytes() > 0
                         && remainingBytes > 0
@@ -98,10 +108,26 @@ public final class FileReclaimer {
         return files;
     }
 
-    private boolean isDue(DataFile file) {
+    /// Returns the newest log files while loads continue, because compaction then empties them without a copy.
+    private List<DataFile> selectRetainedLogFiles(List<DataFile> activeFiles) {
+        long nowNanos = disk.getEnvironment().scheduler().getNanoTime();
+        List<DataFile> newestFiles = activeFiles.stream()
+                .filter(file -> file.getKind() == FileKind.LOG && file.getLiveBytes() > 0)
+                .sorted(Comparator.comparingLong(DataFile::getNumber).reversed())
+                .limit(MAX_RETAINED_LOG_FILE_COUNT)
+                .toList();
+        if (!newestFiles.isEmpty()) {
+            appends.recordWrite(newestFiles.getFirst().getLastWriteNanos());
+        }
+        return appends.isIdle(nowNanos) || !disk.getMonitor().hasSpaceForLoads() ? List.of() : newestFiles;
+    }
+
+    private boolean isDue(DataFile file, List<DataFile> retainedFiles) {
 
         return file.hasSyncFailed()
-                || (file.isReclaimable() && file.getTimeSinceLastWrite().compareTo(reclaimDelay) >= 0);
+                || (file.isReclaimable()
+                        && !retainedFiles.contains(file)
+                        && file.getTimeSinceLastWrite().compareTo(reclaimDelay) >= 0);
     }
 
     private List<Relocation> planRelocations(Set<DataFile> files) {

@@ -89,6 +89,10 @@ public final class DataFile {
                 .toList();
     }
 
+    public long getLastWriteNanos() {
+        return lastWriteNanos;
+    }
+
     public Duration getTimeSinceLastWrite() {
         return Duration.ofNanos(directory.scheduler.getNanoTime() - lastWriteNanos);
     }

@@ -137,13 +137,19 @@ public final class MergeExchange implements MergeListener {
         VersionSet versions = VersionSet.fromArray(announcement.versionRanges());
         int replacedSegmentCount = 0;
         long replacedBytes = 0;
+        boolean hasHiddenRows = false;
         for (Rowset rowset : replica.getRowsets()) {
             if (versions.containsAll(rowset.getVersions())) {
                 replacedSegmentCount += rowset.getSegmentCount();
                 replacedBytes += rowset.getSizeBytes();
+            } else {
+                hasHiddenRows |= !versions.intersect(rowset.getVersions()).isEmpty();
             }
         }
-        return replacedSegmentCount > announcement.segmentCount()
-                && replacedBytes >= MIN_REPLACED_FRACTION * announcement.sizeBytes();
+        // An announcement can overtake the publish of its newest versions, whose segments it then replaces in advance.
+        boolean reducesSegmentCount = replacedSegmentCount > announcement.segmentCount()
+                || versions.getMaxVersion() > replica.getPublishedVersion();
+        return reducesSegmentCount
+                && (!hasHiddenRows || replacedBytes >= MIN_REPLACED_FRACTION * announcement.sizeBytes());
     }
 }

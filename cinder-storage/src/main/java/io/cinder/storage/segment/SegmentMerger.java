@@ -154,7 +154,7 @@ public final class SegmentMerger {
         }
     }
 
-    /// Returns dictionaries by column index. Together they take at most as much memory as the inputs' row groups.
+    /// Returns dictionaries by column index. Together they take at most 1.5 times the memory of the inputs' row groups.
     private static Map<Integer, MergedDictionary> mergeDictionaries(
             TableSchema schema, List<SegmentSelection> inputs, long rowCount) {
         Map<Integer, MergedDictionary> dictionaries = new HashMap<>();
@@ -163,8 +163,10 @@ public final class SegmentMerger {
             return dictionaries;
         }
         long remainingBytes = inputs.stream()
-                .mapToLong(input -> input.segment().getMaxRowGroupBytes())
-                .sum();
+                        .mapToLong(input -> input.segment().getMaxRowGroupBytes())
+                        .sum()
+                * 3
+                / 2;
         var dictionarySorter = new DictionarySorter(new RadixSorter());
         for (int index = 0; index < schema.columns().size(); index++) {
             Column column = schema.columns().get(index);
