@@ -24,9 +24,10 @@ object, so the loop over predicted keys is unchanged, and only rows that have su
 
 ## Synonyms
 
-Keeping sparse objects with extra keys by default was the wrong choice: `qty` for `quantity` still loaded as NULL. The
-rule for CSV headers now applies to each object, and `skip_unknown_keys` restores the rule above. It does not apply with
-`jsonpaths`, whose purpose is to select a few of many keys.
+`qty` for `quantity` still loads as NULL. 23b4bf1 therefore applied the rule for CSV headers to each object by default. That
+was wrong: events with optional and extra fields are normal, release 0.1.0 accepts them, and an upgraded Kafka job that
+tolerates errors would have dropped them. The rule now needs `skip_unknown_keys=false`. It does not apply with `jsonpaths`,
+whose purpose is to select a few of many keys.
 
 The loop over predicted keys stores the offset of a member that it skips. Only a row with such a member compares its
 number of fields with the number of columns.

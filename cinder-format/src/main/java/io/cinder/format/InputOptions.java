@@ -96,7 +96,7 @@ public record InputOptions(
         partitionNames.forEach(name -> appendOption(form, "partition", name, null));
         jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
         appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");
-        // skip_unknown_keys is absent, so that a retry which adds it matches a commit of release 0.1.0.
+        appendOption(form, "skip_unknown_keys", skipUnknownKeys, true);
         appendOption(form, "skip_similar_keys", skipSimilarKeys, false);
         appendOption(form, "decimal_separator", valueSyntax.decimalSeparator(), '.');
         appendOption(form, "thousands_separator", valueSyntax.thousandsSeparator(), null);

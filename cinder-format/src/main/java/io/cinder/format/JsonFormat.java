@@ -44,14 +44,15 @@ final class JsonFormat implements TextFormat {
                             ? FieldMapping.ABSENT
                             : paths.lastIndexOf(paths.get(fields[index])));
         }
-        Map<Integer, String> checkedFields = options.skipSimilarKeys() ? Map.of() : indexColumnNames(mapping, columns);
+        Map<Integer, String> columnNames = indexColumnNames(mapping, columns);
+        Map<Integer, String> checkedFields = options.skipSimilarKeys() ? Map.of() : columnNames;
         // Paths exist to select some of the keys, so other keys are no sign of a wrong name.
-        boolean checksUnknownKeys = paths.isEmpty() && !options.skipUnknownKeys() && !options.skipSimilarKeys();
+        boolean checksUnknownKeys = paths.isEmpty() && !options.skipUnknownKeys();
         layout = new JsonLayout(
                 paths.isEmpty() ? PathTree.ofNames(names, checkedFields) : PathTree.ofPaths(paths, checkedFields),
                 mapping,
                 options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot()), Map.of()),
-                checksUnknownKeys ? new UnknownKeyCheck(mapping.fieldCount(), checkedFields) : null,
+                checksUnknownKeys ? new UnknownKeyCheck(mapping.fieldCount(), columnNames) : null,
                 options.csvSyntax().lineDelimiter());
     }
 

@@ -18,7 +18,7 @@ class JsonKeySpellingTest {
             new Column(1, "unit_price", DataType.STRING, true),
             new Column(2, "line1", DataType.STRING, true),
             new Column(3, "date", DataType.STRING, true));
-    private static final InputPlan PLAN = createPlan(COLUMNS, "format=json", "skip_unknown_keys=true");
+    private static final InputPlan PLAN = createPlan(COLUMNS, "format=json");
 
     @ParameterizedTest
     @ValueSource(
@@ -50,12 +50,14 @@ class JsonKeySpellingTest {
     @ParameterizedTest
     @ValueSource(
             strings = {"\"cost\":2,\"id\":1", "\"cost\":{\"a\":2},\"id\":{\"b\":1}", "\"id\":1,\"__op\":0, \"cost\":2"})
-    void rejectsEveryRowThatLacksAColumnAndHasAnUnknownKeyByDefault(String members) {
-        InputPlan plan = createPlan(COLUMNS.subList(0, 2), "format=json");
+    void rejectsEveryRowThatLacksAColumnAndHasAnUnknownKeyOnlyOnRequest(String members) {
+        List<Column> columns = COLUMNS.subList(0, 2);
+        String input = ("{" + members + "}\n").repeat(5);
 
-        ParsedInput input = parse(plan, ("{" + members + "}\n").repeat(5));
-
-        assertThat(input.rejectedRows())
+        assertThat(parse(createPlan(columns, "format=json"), input).getValidRows())
+                .hasSize(5);
+        assertThat(parse(createPlan(columns, "format=json", "skip_unknown_keys=false"), input)
+                        .rejectedRows())
                 .hasSize(5)
                 .allSatisfy(row ->
                         assertThat(row.formatMessage()).contains("column unit_price", "'cost'", "skip_unknown_keys"));
@@ -66,10 +68,10 @@ class JsonKeySpellingTest {
         String input = "{\"id\":1,\"note\":2,\"unit_price\":null}".repeat(3)
                 + "{\"id\":{\"nested\":[{\"a\":1}],\"b\":2}}".repeat(3);
 
-        assertThat(parse(createPlan(COLUMNS.subList(0, 2), "format=json"), input)
+        assertThat(parse(createPlan(COLUMNS.subList(0, 2), "format=json", "skip_unknown_keys=false"), input)
                         .getValidRows())
                 .hasSize(6);
-        assertThat(parse(createPlan(COLUMNS, "format=json", "columns=id"), input)
+        assertThat(parse(createPlan(COLUMNS, "format=json", "columns=id", "skip_unknown_keys=false"), input)
                         .getValidRows())
                 .hasSize(6);
     }

@@ -39,7 +39,6 @@ class JsonTest {
 
     @Test
     void readsWhatJacksonWritesInAnyLayoutAtAnyChunkSize() throws IOException {
-        InputPlan plan = createPlan(COLUMNS, "format=json", "skip_unknown_keys=true");
         for (int seed = 0; seed < 120; seed++) {
             Random random = new Random(seed);
             List<List<Object>> expected = new ArrayList<>();
@@ -54,7 +53,7 @@ class JsonTest {
                         .writeValueAsString(object));
             }
             for (int stepBytes : new int[] {1 + random.nextInt(300), Integer.MAX_VALUE}) {
-                assertThat(parse(plan, input.toString().getBytes(UTF_8), stepBytes)
+                assertThat(parse(PLAN, input.toString().getBytes(UTF_8), stepBytes)
                                 .getValidRows())
                         .as("seed=%d", seed)
                         .isEqualTo(expected);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 ///
 ///     Batch  := rowCount:int32 Column*                            (little-endian)
 ///     Column := hasNulls:int8 isNull:int8{rowCount}? Values
-///     Values := int64{rowCount}                                   (twice for wide decimals: high, then low words)
+///     Values := int64{rowCount}                                   (wide decimals: high, then low words; NULL is 0)
 ///             | endOffset:int32{rowCount} byte*                   (strings; a NULL is empty)
 public final class BatchCodec {
     /// A decoded part of a few columns then fits the L2 cache.
@@ -59,8 +59,7 @@ public final class BatchCodec {
                 output.put((byte) (vector.isNull(row) ? 1 : 0));
             }
             for (long[] words : getWordArrays(vector)) {
-                output.asLongBuffer().put(words, part.startRow(), rowCount);
-                output.position(output.position() + Long.BYTES * rowCount);
+                writeWords(vector, words, part.startRow(), part.endRow(), output);
             }
             if (vector instanceof StringVector strings) {
                 writeStrings(strings, part.startRow(), part.endRow(), output);
@@ -102,6 +101,18 @@ public final class BatchCodec {
                 + (vector instanceof StringVector
                         ? Integer.BYTES
                         : (long) Long.BYTES * getWordArrays(vector).size());
+    }
+
+    /// A NULL row's word may be left from an earlier batch, of any table, so it must not leave the process.
+    private static void writeWords(ColumnVector vector, long[] words, int startRow, int endRow, ByteBuffer output) {
+        if (vector.mayHaveNulls()) {
+            for (int row = startRow; row < endRow; row++) {
+                output.putLong(words[row] & ((vector.isNull(row) ? 1 : 0) - 1));
+            }
+        } else {
+            output.asLongBuffer().put(words, startRow, endRow - startRow);
+            output.position(output.position() + Long.BYTES * (endRow - startRow));
+        }
     }
 
     private static void writeStrings(StringVector strings, int startRow, int endRow, ByteBuffer output) {

@@ -46,7 +46,7 @@ public final class UnknownKeyCheck {
         return new RejectionLog.Detail(
                 columnNameByField.get(missingField),
                 null,
-                "the JSON object lacks the key of this column but has the unknown key '%s'; rename it, select the keys with columns or jsonpaths, or set skip_unknown_keys=true"
+                "the JSON object lacks the key of this column but has the unknown key '%s'; rename it, select the keys with columns or jsonpaths, or remove skip_unknown_keys=false"
                         .formatted(unknownKey));
     }
 }

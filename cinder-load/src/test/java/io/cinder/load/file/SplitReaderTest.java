@@ -31,7 +31,7 @@ class SplitReaderTest {
 
     private static final String JSON = """
             {"id":0,"day":"2027-01-01","note":"}\\n{"}
-            {"id":1,"day":"2027-01-02","note":null,"extra":
+            {"id":1,"day":"2027-01-02","extra":
             {"id":9,"day":"2027-01-01"}
             }
             {"id":2,"day":"2027-01-01"}

@@ -114,13 +114,22 @@ class PushEndpointTest {
             csv  | 1,7315.20,,                     | 7315.20
             json | {"id":1,"price":7315.20}        | 7315.20
             csv  | 1.000,,,                        | decimal_separator
-            json | {"id":1,"cost":2}               | skip_unknown_keys
             csv  | 1,,STORE-00417,                 | STORE-00417
             json | {"id":1,"store":"STORE-00417"}  | STORE-00417
             """)
     void rejectsValueThatDoesNotFit(String format, String body, String value) {
         assertThat(sendFailingPush(createPush(body).withHeader("format", format), 400, "INVALID_ROW"))
                 .contains("line 1", value);
+    }
+
+    @Test
+    void rejectsAnObjectWithAMissingAndAnUnknownKeyOnlyOnRequest() {
+        RawRequest push = createPush("{\"id\":1,\"cost\":2}").withHeader("format", "json");
+
+        assertThat(sendFailingPush(push.withHeader("skip_unknown_keys", "false"), 400, "INVALID_ROW"))
+                .contains("'cost'");
+        sendPush(push, 200);
+        assertThat(cluster.queryRows(database, "SELECT id FROM prices")).containsExactly("1");
     }
 
     @Test
