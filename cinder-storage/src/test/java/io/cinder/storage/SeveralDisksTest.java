@@ -47,7 +47,7 @@ class SeveralDisksTest {
 
         StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 10);
         Prepare.Response response = simulation.await(cluster.sendPrepare(0, load.createLastPrepare(load.segments())));
-        assertThat(response.refusedTabletIds()).isNotEmpty();
+        assertThat(response.refusedTabletIds()).hasSize(TABLET_COUNT / 3);
         assertThat(response.confirmedTablets())
                 .isNotEmpty()
                 .hasSize(TABLET_COUNT - response.refusedTabletIds().size());

@@ -2,7 +2,6 @@ package io.cinder.storage.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.hash.Hashing;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
@@ -15,8 +14,6 @@ import io.cinder.storage.file.FooterCache;
 import io.cinder.storage.file.SegmentHolder;
 import io.cinder.storage.file.StoredSegment;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 public final class SegmentStore {
     private final List<StorageDisk> disks;
+    private final DiskSelector selector;
     private final FooterCache footers;
     private final CheckpointBarrier barrier = new CheckpointBarrier();
 
@@ -45,6 +43,7 @@ public final class SegmentStore {
                     createLogQueuePool(environment, device, devices.size())));
         }
         disks = List.copyOf(created);
+        selector = new DiskSelector(disks);
     }
 
     public List<StorageDisk> getDisks() {
@@ -82,9 +81,6 @@ public final class SegmentStore {
     }
 
     /// Returns the disk for new segments of a tablet: that of its `newest` ones, unless it is failed or full.
-    ///
-    /// Otherwise rendezvous hashing, weighted by free space, selects one. It needs no state for a tablet that the
-    /// node does not know yet, and gives an added disk most of the new tablets.
     public StorageDisk selectDisk(TabletId tabletId, @Nullable SegmentHolder newest) {
         if (!hasSeveralDisks()) {
             return disks.getFirst();
@@ -92,11 +88,7 @@ public final class SegmentStore {
         if (newest != null && getDisk(newest).acceptsLoads()) {
             return getDisk(newest);
         }
-        return Collections.max(
-                disks,
-                Comparator.comparing(StorageDisk::isOnline)
-                        .thenComparing(StorageDisk::acceptsLoads)
-                        .thenComparingDouble(disk -> computeScore(tabletId, disk)));
+        return selector.selectDisk(tabletId);
     }
 
     /// Runs `task` in a worker, and keeps `segments`, which must be live or leased now, readable until it ends.
@@ -147,16 +139,5 @@ public final class SegmentStore {
         return diskCount == 1
                 ? pool
                 : pool.createChild(device.name(), pool.getGuaranteedBytes() / diskCount, pool.getLimitBytes() / 2);
-    }
-
-    private static double computeScore(TabletId tabletId, StorageDisk disk) {
-        long hash = Hashing.murmur3_128()
-                .newHasher()
-                .putLong(tabletId.value())
-                .putInt(disk.getIndex())
-                .hash()
-                .asLong();
-        double uniform = ((hash >>> 12) + 0.5) / (1L << 52);
-        return disk.getMonitor().getUsableBytes() / -StrictMath.log(uniform);
     }
 }
