@@ -32,7 +32,20 @@ final class ConvergenceCheck {
 
     /// Describes a node that still holds data, for use after the last table was dropped.
     Optional<String> findRemainingData() {
-        return findNode(statistics -> statistics.replicaCount() > 0 || statistics.storedBytes() > 0);
+        return findNode(statistics -> statistics.replicaCount() > 0 || statistics.storedBytes() > 0)
+                .or(this::findReservedMemory);
+    }
+
+    /// Describes the reservations of a node that holds memory outside its caches.
+    Optional<String> findReservedMemory() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            List<String> reservations =
+                    node.getProcess().getEnvironment().memory().describeReservations();
+            if (!reservations.isEmpty()) {
+                return Optional.of(node + " holds " + reservations);
+            }
+        }
+        return Optional.empty();
     }
 
     private Optional<String> findNode(Predicate<StorageStatistics> condition) {

@@ -38,6 +38,11 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--replay", paramLabel = "SEED", description = "Run only this seed, and print its logs.")
     private @Nullable Long replaySeed;
 
+    @Option(
+            names = "--overload",
+            description = "Run a burst of blind retries on nodes of limited speed, instead of faults.")
+    private boolean overload;
+
     @Option(names = "--debug", description = "Include DEBUG messages in a replay.")
     private boolean debug;
 
@@ -80,7 +85,7 @@ public final class SimulateCommand implements Callable<Integer> {
         var simulation = new Simulation(seed);
         VirtualTimeAppender.installAppender(logging, simulation, debug ? Level.DEBUG : Level.INFO);
         try {
-            System.out.println(new ClusterScenario(simulation).runPhases());
+            System.out.println(runScenario(simulation));
             return CommandLine.ExitCode.OK;
         } catch (AssertionError failure) {
             System.out.print(Throwables.getStackTraceAsString(failure));
@@ -101,17 +106,21 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runSeed(long seed) {
         try {
-            ClusterScenario.Summary summary = ClusterScenario.runSeed(seed);
+            ClusterScenario.Summary summary = runScenario(new Simulation(seed));
             faultCount.add(summary.faultCount());
             labelCount.add(summary.labelCount());
             readCount.add(summary.answeredReadCount());
         } catch (RuntimeException | Error failure) {
             failedCount.increment();
-            System.out.printf("FAILED bin/simulate --replay %d: %s%n", seed, failure);
+            System.out.printf("FAILED bin/simulate --replay %d%s: %s%n", seed, overload ? " --overload" : "", failure);
         }
         if (finishedCount.incrementAndGet() % PROGRESS_INTERVAL == 0) {
             printTotals();
         }
+    }
+
+    private ClusterScenario.Summary runScenario(Simulation simulation) {
+        return overload ? new OverloadScenario(simulation).runPhases() : new ClusterScenario(simulation).runPhases();
     }
 
     private void printTotals() {

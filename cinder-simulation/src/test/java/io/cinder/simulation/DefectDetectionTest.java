@@ -19,6 +19,7 @@ class DefectDetectionTest {
     @ParameterizedTest
     @CsvSource({
         "NO_LABEL_CHECK, promise=ONCE",
+        "NO_ADMISSION, promise=PROGRESS",
         "READ_ACROSS_GAP, promise=NO_GAP",
         // A replica never answers without a lost version, so lost data shows as a read that cannot succeed.
         "COMMIT_ON_ONE_ACKNOWLEDGEMENT, exceeds contiguousVersion",
@@ -34,6 +35,7 @@ class DefectDetectionTest {
                         "--class-path=" + System.getProperty("java.class.path"),
                         SimulateCommand.class.getName(),
                         "--seeds=1.." + ClusterScenarioTest.SEED_COUNT,
+                        "--overload=" + (defect == Defect.NO_ADMISSION),
                         "--threads=1")
                 .redirectErrorStream(true)
                 .start();

@@ -146,6 +146,7 @@ final class MountedDisk implements Disk {
                 throw new EOFException("Cannot read lengthBytes=%d at position=%d of path=%s with sizeBytes=%d"
                         .formatted(target.remaining(), position, path, inode.getSizeBytes()));
             }
+            device.findHardware().ifPresent(hardware -> hardware.recordRead(target.remaining()));
             inode.readBytes((int) position, target);
         }
 
@@ -153,6 +154,7 @@ final class MountedDisk implements Disk {
         public void writeFully(long position, ByteBuffer source) throws IOException {
             device.beginChange(generation);
             accountSize(Math.max(getSizeBytes(), position + source.remaining()));
+            device.findHardware().ifPresent(hardware -> hardware.recordWrite(source.remaining()));
             inode.writeBytes(Math.toIntExact(position), source);
         }
 

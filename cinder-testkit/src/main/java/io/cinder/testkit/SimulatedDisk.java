@@ -20,6 +20,7 @@ public final class SimulatedDisk {
     private long usedBytes;
     private double errorProbability;
     private long syncCount;
+    private Optional<SimulatedHardware> hardware = Optional.empty();
     private Runnable syncListener = () -> {};
     private int operationsUntilCrash;
     private @Nullable Runnable crash;
@@ -137,7 +138,16 @@ public final class SimulatedDisk {
     void beginSync(int mountGeneration) throws IOException {
         beginChange(mountGeneration);
         syncCount++;
+        hardware.ifPresent(SimulatedHardware::recordSync);
         syncListener.run();
+    }
+
+    void setHardware(SimulatedHardware hardware) {
+        this.hardware = Optional.of(hardware);
+    }
+
+    Optional<SimulatedHardware> findHardware() {
+        return hardware;
     }
 
     void setSyncListener(Runnable listener) {

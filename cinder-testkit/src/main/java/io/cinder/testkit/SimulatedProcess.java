@@ -33,6 +33,7 @@ public final class SimulatedProcess {
     private long wallClockOffsetNanos;
     private long maxWorkerDelayNanos = Duration.ofMillis(2).toNanos();
     private MemoryPolicy memoryPolicy = new MemoryPolicy(2L << 30);
+    private @Nullable SimulatedHardware hardware;
     private Run run;
     private @Nullable Rpc rpc;
 
@@ -169,6 +170,22 @@ public final class SimulatedProcess {
         memoryPolicy = new MemoryPolicy(heapBytes);
     }
 
+    /// Limits the speed and the threads of the next runs.
+    public void setCostModel(CostModel model) {
+        hardware = new SimulatedHardware(simulation, model);
+        disk.setHardware(hardware);
+        for (SimulatedDisk extraDisk : extraDisks) {
+            extraDisk.setHardware(hardware);
+        }
+    }
+
+    /// Charges the running worker task, if there is one, for parsing `sizeBytes`.
+    public void recordParsedInput(long sizeBytes) {
+        if (hardware != null) {
+            hardware.recordInput(sizeBytes);
+        }
+    }
+
     /// Moves the wall clock by `offset`, which may be negative.
     public void jumpWallClock(Duration offset) {
         wallClockOffsetNanos += offset.toNanos();
@@ -200,7 +217,7 @@ public final class SimulatedProcess {
     }
 
     private SimulatedWorkers createWorkers(SimulatedScheduler scheduler) {
-        return new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1));
+        return new SimulatedWorkers(scheduler, () -> random.nextLong(maxWorkerDelayNanos / 2 + 1), hardware);
     }
 
     private Run createRun() {

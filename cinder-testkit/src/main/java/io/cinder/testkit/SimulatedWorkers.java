@@ -1,27 +1,39 @@
 package io.cinder.testkit;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// Runs each task after one random delay, and completes its result after another.
+/// Runs each task after one random delay, and completes its result after another. On [SimulatedHardware], tasks
+/// also wait for a thread of their class, and take time.
 final class SimulatedWorkers implements Workers {
     private static final int PARALLELISM = 2;
 
     private final SimulatedScheduler scheduler;
     private final LongSupplier delayNanos;
     private final List<Runnable> stalledTasks = new ArrayList<>();
+    private final @Nullable SimulatedHardware hardware;
+    private final Multiset<WorkClass> busyThreads = EnumMultiset.create(WorkClass.class);
+    private final Map<WorkClass, Queue<Runnable>> waitingTasks = new EnumMap<>(WorkClass.class);
     private Set<WorkClass> stalledClasses = Set.of();
     private boolean runningTask;
     private long blockedNanos;
 
-    SimulatedWorkers(SimulatedScheduler scheduler, LongSupplier delayNanos) {
+    SimulatedWorkers(SimulatedScheduler scheduler, LongSupplier delayNanos, @Nullable SimulatedHardware hardware) {
+        this.hardware = hardware;
         this.scheduler = scheduler;
         this.delayNanos = delayNanos;
     }
@@ -30,9 +42,9 @@ final class SimulatedWorkers implements Workers {
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
         var result = new CompletableFuture<T>();
         if (stalledClasses.contains(workClass)) {
-            stalledTasks.add(() -> scheduleTask(task, result));
+            stalledTasks.add(() -> scheduleTask(workClass, task, result));
         } else {
-            scheduleTask(task, result);
+            scheduleTask(workClass, task, result);
         }
         return result;
     }
@@ -61,19 +73,40 @@ final class SimulatedWorkers implements Workers {
         stalledTasks.clear();
     }
 
-    private <T extends @Nullable Object> void scheduleTask(Callable<T> task, CompletableFuture<T> result) {
+    private <T extends @Nullable Object> void scheduleTask(
+            WorkClass workClass, Callable<T> task, CompletableFuture<T> result) {
+        Queue<Runnable> waiting = waitingTasks.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
+        if (hardware != null && busyThreads.count(workClass) == PARALLELISM) {
+            waiting.add(() -> scheduleTask(workClass, task, result));
+            return;
+        }
+        busyThreads.add(workClass);
         scheduler.scheduleNanos(delayNanos.getAsLong(), () -> {
-            runningTask = true;
-            blockedNanos = 0;
-            Runnable completion;
-            try {
-                T value = task.call();
-                completion = () -> result.complete(value);
-            } catch (Exception failure) {
-                completion = () -> result.completeExceptionally(failure);
-            }
-            runningTask = false;
-            scheduler.scheduleNanos(blockedNanos + delayNanos.getAsLong(), completion);
+            Runnable completion = runTask(task, result);
+            scheduler.scheduleNanos(blockedNanos + delayNanos.getAsLong(), () -> {
+                busyThreads.remove(workClass);
+                Optional.ofNullable(waiting.poll()).ifPresent(Runnable::run);
+                completion.run();
+            });
         });
+    }
+
+    /// Sets `blockedNanos`, and returns the action that completes `result`.
+    private <T extends @Nullable Object> Runnable runTask(Callable<T> task, CompletableFuture<T> result) {
+        if (hardware != null) {
+            hardware.startTask();
+        }
+        runningTask = true;
+        blockedNanos = 0;
+        Runnable completion;
+        try {
+            T value = task.call();
+            completion = () -> result.complete(value);
+        } catch (Exception failure) {
+            completion = () -> result.completeExceptionally(failure);
+        }
+        runningTask = false;
+        blockedNanos += hardware == null ? 0 : hardware.finishTask();
+        return completion;
     }
 }

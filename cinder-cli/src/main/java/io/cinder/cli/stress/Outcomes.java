@@ -69,6 +69,8 @@ final class Outcomes {
         }
         return response.status() == RawResponse.NO_STATUS
                 ? "no response"
-                : response.parseJson().findPath("code").asText("HTTP " + response.status());
+                : response.parseJson()
+                        .path("ErrorCode")
+                        .asText(response.parseJson().at("/error/code").asText("HTTP " + response.status()));
     }
 }

@@ -30,9 +30,13 @@ public final class SimulatedCluster {
     private final CoordinatorClient coordinatorClient;
 
     public SimulatedCluster(Simulation simulation) {
+        this(simulation, ClusterSettings.drawSettings(simulation.getRandom()));
+    }
+
+    SimulatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
         this.fileStore = new SimulatedFileStore(simulation.getRandom());
-        ClusterSettings settings = ClusterSettings.drawSettings(simulation.getRandom());
+
         var addressesByName = new LinkedHashMap<String, Address>();
         for (int number = 1; number <= settings.coordinatorCount(); number++) {
             SimulatedProcess process = simulation.addProcess("coordinator-" + number);

@@ -14,6 +14,8 @@ public enum Defect {
     COMMIT_ON_ONE_ACKNOWLEDGEMENT,
     /// A replica answers for every version that it has heard of, whether or not it holds it.
     READ_ACROSS_GAP,
+    /// A node starts every push at once.
+    NO_ADMISSION,
     /// The segment log acknowledges without a sync.
     NO_FSYNC;
 
@@ -49,6 +51,11 @@ public enum Defect {
                         "io.cinder.storage.replica.LeasedSnapshot",
                         patch);
             }
+            case NO_ADMISSION ->
+                Map.of(
+                        "io.cinder.load.admission.LoadAdmission$Ticket",
+                        ClassPatch.replaceCalls(
+                                "computeCost", (code, _) -> code.pop2().pop().lconst_0()));
             case NO_FSYNC ->
                 Map.of("io.cinder.storage.log.SegmentLog", ClassPatch.replaceCalls("sync", (code, _) -> code.pop()));
         };

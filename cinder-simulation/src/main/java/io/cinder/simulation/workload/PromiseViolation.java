@@ -11,6 +11,7 @@ public final class PromiseViolation extends AssertionError {
         NO_STALL,
         BOUNDED,
         EXACT,
+        PROGRESS,
         TRUE_ANSWER
     }
 
