@@ -1,12 +1,10 @@
 package io.cinder.load.push;
 
 import io.cinder.core.error.CinderException;
-import io.cinder.core.id.Label;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
 import io.cinder.load.pipeline.InputQueue;
-import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.OptionalLong;
@@ -57,8 +55,8 @@ public final class PushService {
         return runPush(request, () -> new TwoPhasePush(loader, request, body, target, () -> false).start());
     }
 
-    public CompletableFuture<GetLabelState.Response> getLabelState(String databaseName, Label label) {
-        return Futures.callOnEventLoop(scheduler, () -> loader.transactions().getLabelState(databaseName, label));
+    public StreamLoadLabels getStreamLoadLabels() {
+        return new StreamLoadLabels(loader);
     }
 
     private CompletableFuture<PushReport> runPush(PushRequest request, Supplier<CompletableFuture<PushReport>> push) {

@@ -16,6 +16,12 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     public static final String TIME_ZONE_PROPERTY = "time_zone";
     public static final String SHARED_TABLETS_PROPERTY = "shared_tablets";
     public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
+    public static final String UNLABELLED_LOADS_PROPERTY = "allow_unlabelled_loads";
+
+    /// Returns whether `_stream_load` may omit its label, although a retry then loads its rows again.
+    public boolean allowsUnlabelledLoads() {
+        return Boolean.parseBoolean(properties.get(UNLABELLED_LOADS_PROPERTY));
+    }
 
     /// Returns the definition for feature level 2, at which tablets are shared unless the table's property says
     /// otherwise.

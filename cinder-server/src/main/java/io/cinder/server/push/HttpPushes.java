@@ -10,7 +10,7 @@ import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.PushService;
-import io.cinder.protocol.transaction.LabelState;
+import io.cinder.load.push.StreamLoadLabels;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
@@ -118,9 +118,8 @@ public final class HttpPushes {
         });
     }
 
-    /// Blocks until the coordinator answers.
-    LabelState readLabelState(String databaseName, Label label) {
-        return pushes.getLabelState(databaseName, label).join().state();
+    StreamLoadLabels getStreamLoadLabels() {
+        return pushes.getStreamLoadLabels();
     }
 
     private CompletableFuture<PushReport> prepareRows(HttpExchange exchange, PushRequest request, InputQueue body) {

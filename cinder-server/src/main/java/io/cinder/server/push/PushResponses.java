@@ -1,6 +1,8 @@
 package io.cinder.server.push;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.format.RejectedRow;
 import io.cinder.load.push.PushOutcome;
@@ -58,6 +60,21 @@ final class PushResponses {
                             .toList());
         }
         return fields;
+    }
+
+    /// Adapts the response to a request that ran under `usedLabel` instead of its own.
+    static void describeRetry(Label usedLabel, PushOutcome outcome, Map<String, Object> fields) {
+        if (outcome instanceof PushOutcome.Duplicate) {
+            // On any other status the connector fails its job, which then loads the rows again under a new label.
+            fields.put("Status", "Success");
+            fields.put("Message", "An earlier attempt loaded this payload with label '%s'".formatted(usedLabel));
+        } else if (outcome instanceof PushOutcome.Failed(CinderException error)
+                && error.getCode() == ErrorCode.LABEL_CONFLICT) {
+            fields.put(
+                    "Message",
+                    error.getMessage()
+                            + ". A label that ends in _UUID_n names a retry of the label that ends in _UUID; number other batches differently, as in _UUID-n");
+        }
     }
 
     /// Doris clients read `data`, and StarRocks clients read `state`.

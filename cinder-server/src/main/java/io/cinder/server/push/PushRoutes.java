@@ -2,17 +2,20 @@ package io.cinder.server.push;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
+import io.cinder.load.push.StreamLoadLabels;
+import io.cinder.protocol.user.Privilege;
 import io.cinder.server.http.HttpErrors;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /// Serves the native push and `_stream_load`. Thread-safe.
 public final class PushRoutes {
@@ -20,9 +23,11 @@ public final class PushRoutes {
     private static final String TWO_PHASE_HEADER = "two_phase_commit";
 
     private final HttpPushes pushes;
+    private final StreamLoadLabels labels;
 
     public PushRoutes(HttpPushes pushes) {
         this.pushes = pushes;
+        this.labels = pushes.getStreamLoadLabels();
     }
 
     public void registerRoutes(Router router) {
@@ -32,30 +37,47 @@ public final class PushRoutes {
 
     private void registerPushRoute(Router router, String pattern, InputDialect dialect) {
         router.addStreamingRoute(HttpMethod.PUT, pattern, exchange -> startPush(exchange, dialect))
-                .setErrorHandler((exchange, error) -> {
-                    PushReport refusal = PushReport.ofRefusal(error);
-                    String label = findLabel(exchange, dialect).orElse("");
-                    sendReport(
-                            exchange,
-                            dialect,
-                            refusal.outcome(),
-                            PushResponses.formatReport(label, isTwoPhase(exchange), refusal));
-                });
+                .setErrorHandler((exchange, error) -> sendRefusal(exchange, dialect, error));
+    }
+
+    private static void sendRefusal(HttpExchange exchange, InputDialect dialect, CinderException error) {
+        PushReport refusal = PushReport.ofRefusal(error);
+        String label = findLabel(exchange, dialect).orElse("");
+        sendReport(
+                exchange, dialect, refusal.outcome(), PushResponses.formatReport(label, isTwoPhase(exchange), refusal));
     }
 
     private void startPush(HttpExchange exchange, InputDialect dialect) {
-        PushRequest request = pushes.authorizeRequest(
-                exchange,
-                exchange.getPathParameter("database"),
-                exchange.getPathParameter("table"),
-                findLabel(exchange, dialect).orElseGet(() -> UUID.randomUUID().toString()),
-                dialect);
+        String databaseName = exchange.getPathParameter("database");
+        String tableName = exchange.getPathParameter("table");
+        exchange.getAccount().checkPrivilege(Privilege.LOAD, databaseName, tableName);
+        RequestChecks.checkQueryParameters(exchange);
+        RequestChecks.checkBodyFraming(exchange);
         exchange.findHeader(TWO_PHASE_HEADER).ifPresent(PushRoutes::checkTwoPhaseValue);
-        pushes.startPush(
-                exchange,
-                request,
-                isTwoPhase(exchange),
-                (outcome, fields) -> sendReport(exchange, dialect, outcome, fields));
+        Optional<Label> statedLabel = findLabel(exchange, dialect).map(Label::parse);
+        CompletableFuture<Label> usedLabel;
+        if (statedLabel.isEmpty()) {
+            usedLabel = labels.generateLabel(databaseName, tableName);
+        } else if (dialect == InputDialect.STREAM_LOAD && !isTwoPhase(exchange)) {
+            usedLabel = labels.removeRetrySuffix(databaseName, statedLabel.get());
+        } else {
+            usedLabel = CompletableFuture.completedFuture(statedLabel.get());
+        }
+        var _ = usedLabel
+                .thenAccept(label -> {
+                    PushRequest request =
+                            pushes.authorizeRequest(exchange, databaseName, tableName, label.text(), dialect);
+                    pushes.startPush(exchange, request, isTwoPhase(exchange), (outcome, fields) -> {
+                        if (!statedLabel.orElse(label).equals(label)) {
+                            PushResponses.describeRetry(label, outcome, fields);
+                        }
+                        sendReport(exchange, dialect, outcome, fields);
+                    });
+                })
+                .exceptionally(failure -> {
+                    sendRefusal(exchange, dialect, CinderException.from(failure));
+                    return null;
+                });
     }
 
     private static void checkTwoPhaseValue(String value) {

@@ -10,7 +10,9 @@ import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.user.Grant;
@@ -52,6 +54,7 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                         copyDefinition(create, context),
                         create.ifNotExists());
             case DdlStatement.AlterColumns alter -> createColumnChanges(alter, requestId, context);
+            case DdlStatement.SetProperties set -> createPropertyChanges(set, requestId, context);
             case DdlStatement.DropTable drop ->
                 new DropTable(
                         requestId,
@@ -93,6 +96,15 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                     });
         }
         return new AlterColumns(requestId, table.id(), changes);
+    }
+
+    private static DdlCommand createPropertyChanges(
+            DdlStatement.SetProperties statement, UUID requestId, StatementContext context) {
+        authorizeTable(statement.table(), context);
+        FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "ALTER TABLE SET");
+        TableProperties.checkChanges(statement.properties());
+        return new SetTableProperties(
+                requestId, context.readTable(statement.table()).id(), statement.properties());
     }
 
     private static String authorizeDatabase(String databaseName, StatementContext context) {

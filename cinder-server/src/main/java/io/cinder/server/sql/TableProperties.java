@@ -1,10 +1,12 @@
 package io.cinder.server.sql;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.format.OptionReader;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -27,7 +29,12 @@ final class TableProperties {
     /// The smallest group in which a majority survives the loss of one replica.
     private static final String DEFAULT_REPLICA_COUNT = "3";
 
+    /// A change of these neither deletes stored rows nor changes their meaning.
+    private static final List<String> ALTERABLE_KEYS =
+            List.of(TableDefinition.UNLABELLED_LOADS_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY);
+
     private static final List<String> STORED_KEYS = List.of(
+            TableDefinition.UNLABELLED_LOADS_PROPERTY,
             TableDefinition.TIME_ZONE_PROPERTY,
             TableDefinition.LABEL_RETENTION_PROPERTY,
             TableDefinition.SHARED_TABLETS_PROPERTY,
@@ -48,9 +55,27 @@ final class TableProperties {
                             .formatted(unsupportedKeys, REPLICATION_NUM, String.join(", ", STORED_KEYS)));
         }
         checkDistribution(statement.schema(), properties, featureLevel);
+        checkFlags(properties);
         properties.putAll(statement.comments());
         TableSchema schema = normalizeDefaults(statement.schema(), parseTimeZone(properties));
         return new TableDefinition(statement.table().name(), schema, replicaCount, properties);
+    }
+
+    /// Checks the properties of `ALTER TABLE ... SET`.
+    static void checkChanges(Map<String, String> changes) {
+        for (String key : changes.keySet()) {
+            if (!ALTERABLE_KEYS.contains(key)) {
+                throw new CinderException(
+                        ErrorCode.UNSUPPORTED,
+                        "Table property '%s' cannot be set; ALTER TABLE takes %s"
+                                .formatted(key, String.join(", ", ALTERABLE_KEYS)));
+            }
+        }
+        checkFlags(Maps.filterValues(changes, value -> !value.isEmpty()));
+    }
+
+    private static void checkFlags(Map<String, String> properties) {
+        var _ = new OptionReader(properties).findFlag(TableDefinition.UNLABELLED_LOADS_PROPERTY);
     }
 
     static String formatCreateStatement(TableDefinition definition) {

@@ -60,6 +60,9 @@ public final class DdlParser {
 
     private static Optional<DdlStatement> parseAlterTable(TokenCursor tokens) {
         QualifiedName table = tokens.parseQualifiedName();
+        if (tokens.accept("SET")) {
+            return Optional.of(new DdlStatement.SetProperties(table, tokens.parseProperties()));
+        }
         if (tokens.isAt("ADD COLUMN") || tokens.isAt("DROP COLUMN")) {
             return Optional.of(new DdlStatement.AlterColumns(
                     table,

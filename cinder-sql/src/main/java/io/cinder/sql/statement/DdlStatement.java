@@ -26,6 +26,8 @@ public sealed interface DdlStatement {
 
     record AlterColumns(QualifiedName table, List<ColumnChange> changes) implements DdlStatement {}
 
+    record SetProperties(QualifiedName table, Map<String, String> properties) implements DdlStatement {}
+
     sealed interface ColumnChange {}
 
     record AddColumn(Column column, @Nullable String comment) implements ColumnChange {}

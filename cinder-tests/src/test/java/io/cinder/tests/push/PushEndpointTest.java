@@ -210,7 +210,10 @@ class PushEndpointTest {
     @Test
     void answersEveryStreamLoadOutcomeWithStatus200() {
         var request = new RawRequest(
-                "PUT", "/api/" + database + "/prices/_stream_load", Map.of(), UTF_8.encode("1\t2\ta,b\t3"));
+                "PUT",
+                "/api/" + database + "/prices/_stream_load",
+                Map.of("label", "batch"),
+                UTF_8.encode("1\t2\ta,b\t3"));
         JsonNode loaded = sendPush(request, 200);
         assertThat(cluster.queryRows(database, "SELECT store FROM prices")).containsExactly("a,b");
         assertThat(selectFields(
@@ -222,7 +225,7 @@ class PushEndpointTest {
                         .getFirst())
                 .startsWith("errCode = 2, detailMessage = Label [%s] has already been used, relate to txn [%s]"
                         .formatted(loaded.get("Label").asText(), loaded.get("TxnId")));
-        sendFailingPush(request.withHeader("column_separator", "|"), 200, "INVALID_ROW");
+        sendFailingPush(request.withHeader("label", "other").withHeader("column_separator", "|"), 200, "INVALID_ROW");
         sendFailingPush(request.withHeader("label", "two words"), 200, "INVALID_ARGUMENT");
     }
 

@@ -1,0 +1,122 @@
+package io.cinder.tests.push;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.support.RawRequest;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(SharedCluster.class)
+class PushRequestTest {
+    private final TestCluster cluster;
+    private final String database;
+
+    PushRequestTest(TestCluster cluster) {
+        this.cluster = cluster;
+        this.database = cluster.createDatabase(
+                "CREATE TABLE prices (id INT, price INT, tax INT, total INT) DISTRIBUTED BY HASH (id) BUCKETS 1");
+    }
+
+    @Test
+    void refusesUnlabelledLoadUnlessTheTableAllowsIt() {
+        var request = new RawRequest(
+                "PUT", "/api/" + database + "/prices/_stream_load", Map.of(), UTF_8.encode("1\t2\t3\t4"));
+        assertThat(sendPush(request)).contains("INVALID_OPTION", "allow_unlabelled_loads");
+
+        setProperty("allow_unlabelled_loads", "true");
+        assertThat(sendPush(request)).contains("Success");
+
+        setProperty("allow_unlabelled_loads", "");
+        assertThat(sendPush(request.withHeader("label", ""))).contains("INVALID_OPTION");
+        assertThat(cluster.queryRows(database, "SELECT id FROM prices")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"allow_unlabelled_loads,yes", "label_keep_max_second,0", "time_zone,UTC", "replication_num,1"})
+    void refusesInvalidOrUnsafePropertyChange(String key, String value) {
+        assertThatThrownBy(() -> setProperty(key, value)).hasMessageContaining(key);
+    }
+
+    @Test
+    void loadsRetriesOfFlinkBatchModeOnceAndRefusesAnotherPayload() {
+        String label = "job_prices_" + UUID.randomUUID();
+
+        for (String suffix : List.of("_1", "_2")) {
+            assertThat(sendPush(createStreamLoad(label + suffix, "1,,,")))
+                    .contains("\"Status\":\"Success\"", "\"LoadBytes\":4");
+        }
+        assertThat(sendPush(createStreamLoad(label, "1,,,"))).contains("Label Already Exists");
+        assertThat(sendPush(createStreamLoad(label + "_3", "2,,,"))).contains("LABEL_CONFLICT", "_UUID_n");
+        sendPush(Batches.createPush(database, "prices", label + "_4", "4,,,"));
+        assertThat(sendPush(createStreamLoad(label + "_4", "4,,,"))).contains("Label Already Exists");
+        sendPush(createStreamLoad("job_1", "5,,,"));
+        sendPush(createStreamLoad("job_2", "5,,,"));
+
+        assertThat(cluster.queryRows(database, "SELECT id FROM prices ORDER BY id"))
+                .containsExactly("1", "4", "5", "5");
+    }
+
+    @Test
+    void refusesRequestPartsThatItWouldIgnoreAndLeavesLabelFree() throws IOException {
+        RawRequest push = Batches.createPush(database, "prices", "label", "1,,,\n");
+        assertThat(sendPush(push.withHeader("Content-Range", "bytes 0-4/10"))).contains("UNSUPPORTED");
+        assertThat(sendPush(push.withHeader("Content-Type", "multipart/form-data; boundary=a")))
+                .contains("UNSUPPORTED");
+        assertThat(sendPush(new RawRequest("PUT", push.target() + "?two_phase_commit=true", Map.of(), push.body())))
+                .contains("INVALID_OPTION");
+        assertThat(sendAndCloseOutput(push.target(), "\r\n1,,,\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("needs either Content-Length");
+
+        assertThat(sendAndCloseOutput(push.target(), "memtable_on_sink_node: false\r\nContent-Length: 5\r\n\r\n1,,,\n"))
+                .contains("\"Status\":\"Success\"");
+    }
+
+    private String sendAndCloseOutput(String target, String headersAndBody) throws IOException {
+        URI url = cluster.getNodes().getFirst().getHttpUrl();
+        String credentials =
+                "root:" + cluster.getLocalCluster().getClientConfig().password();
+        try (var socket = new Socket(url.getHost(), url.getPort())) {
+            socket.setSoTimeout(Math.toIntExact(TestCluster.TIMEOUT.toMillis()));
+            socket.getOutputStream()
+                    .write("PUT %s HTTP/1.1\r\nAuthorization: Basic %s\r\n%s"
+                            .formatted(
+                                    target,
+                                    Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)),
+                                    headersAndBody)
+                            .getBytes(UTF_8));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private RawRequest createStreamLoad(String label, String body) {
+        return new RawRequest(
+                "PUT",
+                "/api/" + database + "/prices/_stream_load",
+                Map.of("label", label, "column_separator", ","),
+                UTF_8.encode(body));
+    }
+
+    private void setProperty(String key, String value) {
+        cluster.getClient()
+                .executeStatement(database, "ALTER TABLE prices SET (\"%s\" = \"%s\")".formatted(key, value));
+    }
+
+    private String sendPush(RawRequest request) {
+        return cluster.sendRequest(1, request).body();
+    }
+}
