@@ -80,8 +80,8 @@ public final class NodeServer {
         cipher = new PropertyCipher(options.clusterSecret);
         FileSource.Factory plaintextSources = FileSource.createFactory(options.importDirectory);
         fileSources = properties -> plaintextSources.openSource(cipher.decryptValues(properties));
-        var config =
-                NodeConfig.forMachine(process.environment, Runtime.getRuntime().availableProcessors());
+        var config = NodeConfig.forMachine(
+                process.environment, Runtime.getRuntime().availableProcessors(), options.getRepairConfig());
         node = process.callOnEventLoop(() -> registerNode(process, options));
         List<StorageDevice> devices = StorageDirectories.openDevices(options, process.environment);
         NodeServices services = process.callOnEventLoop(() -> NodeServices.start(

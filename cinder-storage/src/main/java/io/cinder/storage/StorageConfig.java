@@ -31,4 +31,15 @@ public record StorageConfig(
             Duration.ofSeconds(5),
             // Short enough for several passes between daily restarts.
             Duration.ofHours(1));
+
+    public StorageConfig withRepair(RepairConfig newRepair) {
+        return new StorageConfig(
+                files,
+                compaction,
+                newRepair,
+                heartbeatInterval,
+                checkpointInterval,
+                pendingCheckInterval,
+                scrubInterval);
+    }
 }

@@ -10,8 +10,10 @@ public enum WorkClass {
     BACKLOG,
     /// Scans, and the repair reads on which a query waits.
     QUERY,
-    /// Compaction, repair, scrub and checkpoints.
+    /// Compaction, scrub and checkpoints.
     BACKGROUND,
+    /// The short reads and writes that copy segments between nodes. Behind a merge, they would exceed their timeouts.
+    COPY,
     /// Reading, encoding and merging the rows of file loads. It has the lowest priority.
     BULK,
     /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.

@@ -7,6 +7,7 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.TrafficClass;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,25 @@ import org.jspecify.annotations.Nullable;
 public record FetchVersions(int epoch, TabletId tabletId, long[] versionRanges, boolean urgent)
         implements Request<FetchVersions.Response> {
     /// @param rowsets cover some of the requested versions that the peer holds; the caller asks again for the rest
-    public record Response(NodeIncarnation source, List<RemoteRowset> rowsets) {}
+    /// @param delay how long a repair waits before its next request, for the bandwidth limit of the source
+    public record Response(NodeIncarnation source, List<RemoteRowset> rowsets, Duration delay) {
+        public Response(NodeIncarnation source, List<RemoteRowset> rowsets) {
+            this(source, rowsets, Duration.ZERO);
+        }
+
+        public long countInlineBytes() {
+            return rowsets.stream()
+                    .flatMap(rowset -> rowset.segments().stream())
+                    .mapToLong(segment -> segment instanceof InlineSegment inline
+                            ? inline.bytes().remaining()
+                            : 0)
+                    .sum();
+        }
+
+        public Response withDelay(Duration newDelay) {
+            return new Response(source, rowsets, newDelay);
+        }
+    }
 
     /// Segments that together hold every row of some versions, which may include unrequested ones.
     ///
@@ -35,6 +54,10 @@ public record FetchVersions(int epoch, TabletId tabletId, long[] versionRanges, 
     /// A segment that does not fit in the response. The caller copies it with [ReadSegmentRange].
     @TypeId(2)
     public record SegmentLocation(long fileNumber, long fileOffset, long sizeBytes) implements RemoteSegment {}
+
+    public RepairPriority getPriority() {
+        return urgent ? RepairPriority.URGENT : RepairPriority.BACKGROUND;
+    }
 
     @Override
     public TrafficClass getTrafficClass() {

@@ -6,6 +6,7 @@ import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.routine.RoutineLoadConfig;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.storage.StorageConfig;
+import io.cinder.storage.repair.RepairConfig;
 
 /// The settings of all services of a node.
 public record NodeConfig(
@@ -14,11 +15,11 @@ public record NodeConfig(
         FileTaskConfig fileTasks,
         RoutineLoadConfig routineLoads,
         QueryConfig query) {
-    public static NodeConfig forMachine(Environment environment, int processorCount) {
+    public static NodeConfig forMachine(Environment environment, int processorCount, RepairConfig repair) {
         long heapBytes = environment.memory().getPolicy().heapBytes();
         LoadConfig load = LoadConfig.forMachine(heapBytes, processorCount);
         return new NodeConfig(
-                StorageConfig.DEFAULT,
+                StorageConfig.DEFAULT.withRepair(repair),
                 load,
                 FileTaskConfig.forMachine(heapBytes, environment.workers(), load.pipeline()),
                 RoutineLoadConfig.forHeap(heapBytes),

@@ -1,5 +1,6 @@
 package io.cinder.server.config;
 
+import io.cinder.storage.repair.RepairConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /// The settings of `cinder node`. The default ports are those of Doris.
 public final class NodeOptions extends ServerOptions {
+    private static final long BYTES_PER_MB = 1_000_000;
+
     @Option(names = "--mysql-port", paramLabel = "PORT", description = "Port for the MySQL protocol.")
     public int mysqlPort = 9030;
 
@@ -48,8 +51,25 @@ public final class NodeOptions extends ServerOptions {
             description = "Compile the row path and load the SQL planner at start. Default: ${DEFAULT-VALUE}.")
     public boolean warmUp = true;
 
+    @Option(
+            names = "--repair-send-mb-per-second",
+            paramLabel = "MB",
+            description = "What this node sends to rebuild, move and repair replicas. Default: ${DEFAULT-VALUE}.")
+    private int repairSendMbPerSecond = (int) (RepairConfig.DEFAULT.sendBytesPerSecond() / BYTES_PER_MB);
+
+    @Option(
+            names = "--repair-receive-mb-per-second",
+            paramLabel = "MB",
+            description = "What this node receives to rebuild, move and repair replicas. Default: ${DEFAULT-VALUE}.")
+    private int repairReceiveMbPerSecond = (int) (RepairConfig.DEFAULT.receiveBytesPerSecond() / BYTES_PER_MB);
+
     public NodeOptions() {
         super(/* httpPort= */ 8040, /* internalPort= */ 9060);
+    }
+
+    public RepairConfig getRepairConfig() {
+        return RepairConfig.DEFAULT.withBandwidth(
+                repairSendMbPerSecond * BYTES_PER_MB, repairReceiveMbPerSecond * BYTES_PER_MB);
     }
 
     public String getRack() {

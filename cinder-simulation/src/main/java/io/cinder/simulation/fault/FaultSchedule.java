@@ -279,7 +279,9 @@ public final class FaultSchedule {
 
     private Runnable stallDisk(SimulatedProcess process) {
         process.stallWorkers(
-                random.nextBoolean() ? Set.of(WorkClass.LOG_IO) : Set.of(WorkClass.LOG_IO, WorkClass.BACKGROUND));
+                random.nextBoolean()
+                        ? Set.of(WorkClass.LOG_IO)
+                        : Set.of(WorkClass.LOG_IO, WorkClass.BACKGROUND, WorkClass.COPY));
         return process::resumeWorkers;
     }
 

@@ -1,52 +1,106 @@
 package io.cinder.storage.repair;
 
+import com.google.common.collect.Comparators;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.FetchVersions;
+import io.cinder.protocol.replica.RepairPriority;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
-/// Imports one response to [FetchVersions] from any peer. It belongs to the event loop.
+/// Imports one response to [FetchVersions] from any peer, within the bandwidth limits. It belongs to the event loop.
 ///
-/// Peers store different bytes for the same versions, so a copy cannot continue at another peer. If its source stalls,
-/// a second copy starts instead, and the first one to finish cancels the other.
-final class HedgedImport {
+/// Peers store different bytes for the same versions, so a copy cannot continue at another peer. If its source stalls
+/// while a read waits, a second copy starts, and the first one to finish cancels the other. Without a read, a second
+/// copy would only add to the traffic that may have delayed the first.
+final class HedgedImport implements CopyControl {
     /// Ten times what a range takes at 1 Gbit/s.
-    private static final Duration URGENT_HEDGE_DELAY = Duration.ofMillis(100);
+    private static final Duration STALL_TIMEOUT = Duration.ofMillis(100);
 
-    /// Longer, because a second copy adds to the traffic that may have delayed the first.
+    /// A busy source answers within this time, so that only one of them reads or extracts rows.
     private static final Duration BACKGROUND_HEDGE_DELAY = Duration.ofMillis(500);
 
+    private final Scheduler scheduler;
     private final ReplicaStore replicas;
     private final PeerClient peers;
+    private final BandwidthLimiter limiter;
     private final Replica replica;
-    private final FetchVersions request;
     private final List<NodeId> unusedNodeIds;
-    private final List<RowsetImporter> importers = new ArrayList<>();
     private final CompletableFuture<Long> result = new CompletableFuture<>();
     private final HedgedAttempts<Integer> attempts;
+    private FetchVersions request;
+    private CompletableFuture<Void> delay = CompletableFuture.completedFuture(null);
+    private Future<?> awaitedResponse = delay;
     private int attemptCount;
 
-    HedgedImport(Scheduler scheduler, ReplicaStore replicas, PeerClient peers, Replica replica, FetchVersions request) {
-
+    HedgedImport(
+            Scheduler scheduler,
+            ReplicaStore replicas,
+            PeerClient peers,
+            BandwidthLimiter limiter,
+            Replica replica,
+            FetchVersions request) {
+        this.scheduler = scheduler;
         this.replicas = replicas;
         this.peers = peers;
+        this.limiter = limiter;
         this.replica = replica;
         this.request = request;
         this.attempts = new HedgedAttempts<>(scheduler);
         this.unusedNodeIds = new ArrayList<>(replica.getPeerNodeIds());
     }
 
-    /// Returns the number of bytes installed, which is 0 if no peer has any of the versions.
+    /// Returns the number of bytes installed, or 0 if no peer has any of the versions, once the limits allow more.
     CompletableFuture<Long> importVersions() {
         startAttempt();
-        return result;
+        return result.thenCompose(importedBytes -> delay.thenApply(_ -> importedBytes));
+    }
+
+    /// Raises the priority, because a read has started to wait.
+    void markUrgent() {
+        request = new FetchVersions(request.epoch(), request.tabletId(), request.versionRanges(), /* urgent= */ true);
+        watchResponse(awaitedResponse);
+        CompletableFuture<Void> backgroundDelay = delay;
+        scheduler.execute(() -> backgroundDelay.complete(null));
+    }
+
+    @Override
+    public RepairPriority getPriority() {
+        return request.getPriority();
+    }
+
+    @Override
+    public CompletableFuture<Void> chargeBytes(long byteCount, Duration sourceDelay) {
+        Duration duration = Comparators.max(sourceDelay, limiter.chargeBytes(byteCount, getPriority()));
+        if (result.isDone()) {
+            return CompletableFuture.failedFuture(new CancellationException("Another peer was faster"));
+        }
+        delay = duration.isZero()
+                ? CompletableFuture.completedFuture(null)
+                : Futures.completeAfter(scheduler, duration);
+        return delay;
+    }
+
+    @Override
+    public void watchResponse(Future<?> response) {
+        awaitedResponse = response;
+        if (request.urgent() && !response.isDone()) {
+            attempts.scheduleHedge(STALL_TIMEOUT, () -> {
+                if (!response.isDone() && !result.isDone()) {
+                    startAttempt();
+                }
+            });
+        }
     }
 
     private void startAttempt() {
@@ -55,43 +109,39 @@ final class HedgedImport {
                 this::importFromAnyPeer,
                 importedBytes -> {
                     if (importedBytes > 0 || attempts.getPendingKeys().isEmpty()) {
-                        cancelAttempts();
+                        attempts.discardAll();
                         result.complete(importedBytes);
                     }
                 },
                 failure -> {
                     if (attempts.getPendingKeys().isEmpty()) {
-                        cancelAttempts();
+                        attempts.discardAll();
                         result.completeExceptionally(failure);
                     }
                 });
     }
 
-    private void cancelAttempts() {
-        attempts.discardAll();
-        importers.forEach(importer -> importer.getCopier().cancel());
-    }
-
     private CompletableFuture<Long> importFromAnyPeer() {
-        return peers.callAnyPeer(
-                        unusedNodeIds, request, response -> !response.rowsets().isEmpty())
-                .thenCompose(response -> response.isEmpty() || result.isDone()
-                        ? CompletableFuture.completedFuture(0L)
-                        : importResponse(response.get()));
+        CompletableFuture<Optional<FetchVersions.Response>> call = peers.callAnyPeer(
+                unusedNodeIds,
+                request,
+                request.urgent() ? PeerClient.URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY,
+                response -> !response.rowsets().isEmpty());
+        awaitedResponse = call;
+        return call.thenCompose(response -> response.isEmpty() || result.isDone()
+                ? CompletableFuture.completedFuture(0L)
+                : importResponse(response.get()));
     }
 
     private CompletableFuture<Long> importResponse(FetchVersions.Response response) {
-        unusedNodeIds.remove(response.source().nodeId());
-        var importer = new RowsetImporter(
-                replicas, peers, replica, response, request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND);
-        Duration hedgeDelay = request.urgent() ? URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY;
-        importer.getCopier()
-                .setRequestListener(range -> attempts.scheduleHedge(hedgeDelay, () -> {
-                    if (!range.isDone()) {
-                        startAttempt();
-                    }
-                }));
-        importers.add(importer);
-        return importer.importRowsets();
+        NodeId sourceId = response.source().nodeId();
+        if (!unusedNodeIds.remove(sourceId)) {
+            // Another attempt already copies from this peer.
+            return CompletableFuture.completedFuture(0L);
+        }
+        var _ = chargeBytes(response.countInlineBytes(), response.delay());
+        WorkClass workClass = request.urgent() ? WorkClass.QUERY : WorkClass.COPY;
+        return peers.trackImport(
+                sourceId, new RowsetImporter(replicas, peers, replica, response, workClass, this).importRowsets());
     }
 }

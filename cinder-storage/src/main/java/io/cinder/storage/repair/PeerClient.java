@@ -1,5 +1,7 @@
 package io.cinder.storage.repair;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -7,6 +9,7 @@ import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.PeerHealth;
+import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,21 +24,53 @@ import java.util.function.Predicate;
 
 /// Sends requests to other nodes, and hedges them so that a paused peer holds none up. It belongs to the event loop.
 public final class PeerClient {
-    /// Many times a healthy round trip with a small read.
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(25);
+    /// For a request on which a client waits: many times a healthy round trip with a small read.
+    static final Duration URGENT_HEDGE_DELAY = Duration.ofMillis(25);
     /// Long enough to extract versions from a segment of the largest size.
     private static final Duration HEDGED_CALL_TIMEOUT = Duration.ofSeconds(20);
     /// After this time, the peers that had nothing are asked again while another is silent.
     private static final Duration REPEAT_DELAY = Duration.ofMillis(200);
 
+    /// Ranges that are requested ahead take at most 1/64 of the heap.
+    private static final long HEAP_BYTES_PER_READ_AHEAD = 64 << 20;
+
     private final NodeContext context;
     private final Scheduler scheduler;
     private final PeerHealth health;
+    private final Multiset<NodeId> importCounts = HashMultiset.create();
+    private int freeReadAheadCount;
 
     public PeerClient(NodeContext context) {
         this.context = context;
         this.health = context.peerHealth();
         this.scheduler = context.environment().scheduler();
+        // Many concurrent copies fill the network without reading ahead.
+        freeReadAheadCount =
+                Math.clamp(context.environment().memory().getPolicy().heapBytes() / HEAP_BYTES_PER_READ_AHEAD, 2, 16);
+    }
+
+    boolean tryAcquireReadAhead() {
+        if (freeReadAheadCount == 0) {
+            return false;
+        }
+        freeReadAheadCount--;
+        return true;
+    }
+
+    void releaseReadAhead() {
+        freeReadAheadCount++;
+    }
+
+    /// Makes [#callAnyPeer] prefer other peers until `result` completes, so that a slower source gets fewer imports.
+    <T> CompletableFuture<T> trackImport(NodeId sourceId, CompletableFuture<T> result) {
+        importCounts.add(sourceId);
+        return result.whenComplete((_, _) -> importCounts.remove(sourceId));
+    }
+
+    void sendMessage(NodeId nodeId, Message message) {
+        context.metadata()
+                .findCachedNode(nodeId)
+                .ifPresent(node -> context.rpc().send(node.address(), message));
     }
 
     public <R> CompletableFuture<R> callPeer(NodeId nodeId, Request<R> request, Duration timeout) {
@@ -60,12 +95,13 @@ public final class PeerClient {
     }
 
     /// Returns the first response that satisfies `isUseful`, or nothing if no peer gives one. It does not fail.
-    <R> CompletableFuture<Optional<R>> callAnyPeer(List<NodeId> nodeIds, Request<R> request, Predicate<R> isUseful) {
+    <R> CompletableFuture<Optional<R>> callAnyPeer(
+            List<NodeId> nodeIds, Request<R> request, Duration hedgeDelay, Predicate<R> isUseful) {
         List<NodeId> peers = new ArrayList<>(nodeIds);
         peers.remove(context.incarnation().nodeId());
         Collections.shuffle(peers, context.environment().random());
-        peers.sort(Comparator.comparing(health::getStatus));
-        var call = new HedgedCall<>(peers, request, isUseful);
+        peers.sort(Comparator.comparing(health::getStatus).thenComparingInt(importCounts::count));
+        var call = new HedgedCall<>(peers, request, hedgeDelay, isUseful);
         call.callNextPeer();
         return call.result;
     }
@@ -73,15 +109,17 @@ public final class PeerClient {
     private final class HedgedCall<R> {
         private final Deque<NodeId> remainingPeers;
         private final Request<R> request;
+        private final Duration hedgeDelay;
         private final Predicate<R> isUseful;
         private final HedgedAttempts<NodeId> attempts = new HedgedAttempts<>(scheduler);
         private final List<NodeId> answeredPeers = new ArrayList<>();
         private final CompletableFuture<Optional<R>> result = new CompletableFuture<>();
         private final long deadlineNanos = scheduler.getNanoTime() + HEDGED_CALL_TIMEOUT.toNanos();
 
-        HedgedCall(List<NodeId> peers, Request<R> request, Predicate<R> isUseful) {
+        HedgedCall(List<NodeId> peers, Request<R> request, Duration hedgeDelay, Predicate<R> isUseful) {
             this.remainingPeers = new ArrayDeque<>(peers);
             this.request = request;
+            this.hedgeDelay = hedgeDelay;
             this.isUseful = isUseful;
         }
 
@@ -102,7 +140,7 @@ public final class PeerClient {
 
         private void sendRequest(NodeId peer) {
             List<NodeId> earlierPeers = List.copyOf(attempts.getPendingKeys());
-            attempts.scheduleHedge(HEDGE_DELAY, this::callNextPeer);
+            attempts.scheduleHedge(hedgeDelay, this::callNextPeer);
             attempts.startAttempt(
                     peer,
                     () -> callPeer(peer, request, HEDGED_CALL_TIMEOUT),

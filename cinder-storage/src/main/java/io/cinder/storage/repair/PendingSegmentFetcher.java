@@ -101,7 +101,10 @@ public final class PendingSegmentFetcher {
         }
         var request = new FetchPendingSegments(part, segmentIndexes);
         return peers.callAnyPeer(
-                        sourceNodeIds, request, response -> !response.segments().isEmpty())
+                        sourceNodeIds,
+                        request,
+                        PeerClient.URGENT_HEDGE_DELAY,
+                        response -> !response.segments().isEmpty())
                 .thenCompose(response -> {
                     if (response.isEmpty()) {
                         return CompletableFuture.completedFuture(null);

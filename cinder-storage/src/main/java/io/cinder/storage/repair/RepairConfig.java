@@ -1,5 +1,7 @@
 package io.cinder.storage.repair;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.time.Duration;
 
 /// Limits of repair.
@@ -7,7 +9,14 @@ import java.time.Duration;
 /// @param delay how long background repair waits for segments that may be in flight
 /// @param maxMessageBytes the segment bytes in one response
 /// @param maxConcurrentCount the replicas in background repair at once; reads may start as many again
-public record RepairConfig(Duration delay, int maxMessageBytes, int maxConcurrentCount) {
+/// @param sendBytesPerSecond what this node sends to the repairs of all peers
+/// @param receiveBytesPerSecond what all repairs of this node receive
+public record RepairConfig(
+        Duration delay,
+        int maxMessageBytes,
+        int maxConcurrentCount,
+        long sendBytesPerSecond,
+        long receiveBytesPerSecond) {
     public static final RepairConfig DEFAULT = new RepairConfig(
             // Far above the latency of a prepare, so healthy replicas fetch nothing.
             Duration.ofSeconds(1),
@@ -15,4 +24,29 @@ public record RepairConfig(Duration delay, int maxMessageBytes, int maxConcurren
             1 << 20,
             // Hides the round trips for small tablets, and bounds the responses in flight to 32 MB.
             16);
+
+    public RepairConfig {
+        checkArgument(
+                sendBytesPerSecond > 0 && receiveBytesPerSecond > 0,
+                "Repair needs a positive bandwidth: sendBytesPerSecond=%s, receiveBytesPerSecond=%s",
+                sendBytesPerSecond,
+                receiveBytesPerSecond);
+    }
+
+    /// Uses the default bandwidth.
+    public RepairConfig(Duration delay, int maxMessageBytes, int maxConcurrentCount) {
+        this(
+                delay,
+                maxMessageBytes,
+                maxConcurrentCount,
+                // 40% of 10 Gbit/s. Then 50 sources supply 10 TB in 7 minutes.
+                500_000_000,
+                // Lower, because writes delay the log's fsyncs. The 79 other nodes of a rack take 10 TB in 7 minutes.
+                300_000_000);
+    }
+
+    public RepairConfig withBandwidth(long newSendBytesPerSecond, long newReceiveBytesPerSecond) {
+        return new RepairConfig(
+                delay, maxMessageBytes, maxConcurrentCount, newSendBytesPerSecond, newReceiveBytesPerSecond);
+    }
 }

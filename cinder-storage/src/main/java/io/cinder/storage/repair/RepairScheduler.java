@@ -1,15 +1,16 @@
 package io.cinder.storage.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.segment.VersionSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +27,9 @@ public final class RepairScheduler {
     private final Predicate<Replica> isOverSegmentLimit;
     /// The replicas that wait for background repair, oldest first.
     private final LinkedHashMap<Replica, Gap> queue = new LinkedHashMap<>();
-    private final Set<Replica> backgroundRepairs = new HashSet<>();
-    private final Set<Replica> urgentRepairs = new HashSet<>();
+    private final Map<Replica, Repair> backgroundRepairs = new HashMap<>();
+    private final Map<Replica, Repair> urgentRepairs = new HashMap<>();
+    private final BandwidthLimiter limiter;
     private boolean stopped;
     private long repairedBytes;
 
@@ -44,6 +46,7 @@ public final class RepairScheduler {
         this.epoch = epoch;
         this.config = config;
         this.isOverSegmentLimit = isOverSegmentLimit;
+        this.limiter = new BandwidthLimiter(scheduler, config.receiveBytesPerSecond());
     }
 
     public long getRepairedBytes() {
@@ -68,8 +71,15 @@ public final class RepairScheduler {
 
     /// Fetches the missing versions up to `lastVersion` now, because a read waits for them.
     public void repairUrgently(Replica replica, long lastVersion) {
-        if (urgentRepairs.size() < config.maxConcurrentCount()) {
-            startRepair(new Repair(replica, lastVersion, /* urgent= */ true));
+        if (urgentRepairs.size() >= config.maxConcurrentCount() || replica.getContiguousVersion() >= lastVersion) {
+            return;
+        }
+        Repair running = backgroundRepairs.remove(replica);
+        if (running == null) {
+            startRepair(replica, lastVersion, /* urgent= */ true);
+        } else {
+            urgentRepairs.put(replica, new Repair(Math.max(lastVersion, running.lastVersion()), running.step()));
+            running.step().markUrgent();
         }
     }
 
@@ -79,63 +89,55 @@ public final class RepairScheduler {
                 && !queue.isEmpty()
                 && nowNanos - queue.firstEntry().getValue().dueNanos() >= 0) {
             Map.Entry<Replica, Gap> entry = queue.pollFirstEntry();
-            startRepair(new Repair(entry.getKey(), entry.getValue().lastVersion(), /* urgent= */ false));
+            startRepair(entry.getKey(), entry.getValue().lastVersion(), /* urgent= */ false);
         }
     }
 
-    private void startRepair(Repair repair) {
-        Replica replica = repair.replica();
-        if (!backgroundRepairs.contains(replica) && !urgentRepairs.contains(replica) && shouldFetch(repair)) {
-            getRunningRepairs(repair).add(replica);
-            fetchVersions(repair);
-        }
-    }
-
-    private boolean shouldFetch(Repair repair) {
-        Replica replica = repair.replica();
+    private boolean shouldFetch(Replica replica, long lastVersion) {
         return !stopped
+                && !backgroundRepairs.containsKey(replica)
+                && !urgentRepairs.containsKey(replica)
                 && !replica.isRemoved()
                 && !replica.getPeerNodeIds().isEmpty()
-                && replica.getContiguousVersion() < repair.lastVersion()
+                && replica.getContiguousVersion() < lastVersion
                 && replica.selectDisk().getMonitor().hasSpaceForRepair()
                 && !isOverSegmentLimit.test(replica);
     }
 
-    private void fetchVersions(Repair repair) {
-        Replica replica = repair.replica();
-        VersionSet missingVersions = replica.getMissingVersions(repair.lastVersion());
-        var request = new FetchVersions(epoch, replica.getTabletId(), missingVersions.toArray(), repair.urgent());
+    private void startRepair(Replica replica, long lastVersion, boolean urgent) {
+        if (!shouldFetch(replica, lastVersion)) {
+            return;
+        }
+        VersionSet missingVersions = replica.getMissingVersions(lastVersion);
+        var request = new FetchVersions(epoch, replica.getTabletId(), missingVersions.toArray(), urgent);
+        var step = new HedgedImport(scheduler, replicas, peers, limiter, replica, request);
+        getRunningRepairs(urgent).put(replica, new Repair(lastVersion, step));
         Futures.addCallback(
-                new HedgedImport(scheduler, replicas, peers, replica, request).importVersions(),
-                scheduler,
-                importedBytes -> {
-                    repairedBytes += importedBytes;
-                    if (importedBytes > 0 && shouldFetch(repair)) {
-                        fetchVersions(repair);
-                    } else {
-                        finishRepair(repair);
-                    }
-                },
-                failure -> {
+                step.importVersions(), scheduler, importedBytes -> finishStep(replica, importedBytes), failure -> {
                     LOG.warn(
                             "Repair of tabletId={} failed and will be retried: {}",
                             replica.getTabletId(),
                             failure.getMessage());
-                    finishRepair(repair);
+                    finishStep(replica, 0);
                 });
     }
 
-    private void finishRepair(Repair repair) {
-        getRunningRepairs(repair).remove(repair.replica());
+    private void finishStep(Replica replica, long importedBytes) {
+        boolean urgent = urgentRepairs.containsKey(replica);
+        Repair repair = requireNonNull(getRunningRepairs(urgent).remove(replica));
+        repairedBytes += importedBytes;
+        if (importedBytes > 0) {
+            startRepair(replica, repair.lastVersion(), urgent);
+        }
         scheduler.execute(this::startQueuedRepairs);
     }
 
-    private Set<Replica> getRunningRepairs(Repair repair) {
-        return repair.urgent() ? urgentRepairs : backgroundRepairs;
+    private Map<Replica, Repair> getRunningRepairs(boolean urgent) {
+        return urgent ? urgentRepairs : backgroundRepairs;
     }
 
     /// @param lastVersion the published version when the gap was seen; later versions may still be in flight
     private record Gap(long lastVersion, long dueNanos) {}
 
-    private record Repair(Replica replica, long lastVersion, boolean urgent) {}
+    private record Repair(long lastVersion, HedgedImport step) {}
 }

@@ -14,6 +14,7 @@ import io.cinder.protocol.replica.LocatePendingSegments;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.replica.ReadSegmentRange;
+import io.cinder.protocol.replica.ReportCorruptCopy;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
@@ -25,6 +26,7 @@ import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.segment.VersionSet;
 import io.cinder.storage.store.SegmentStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Answers the requests of peers for segments. It keeps no state between requests, and runs on the event loop.
+/// Answers the requests of peers for segments. It keeps no state per peer, and runs on the event loop.
 public final class RepairSource {
     private final Scheduler scheduler;
     private final SegmentStore segmentStore;
@@ -44,6 +46,7 @@ public final class RepairSource {
     private final int epoch;
     private final int maxMessageBytes;
     private final MergerPool mergers;
+    private final BandwidthLimiter limiter;
 
     public RepairSource(
             NodeContext context,
@@ -62,6 +65,10 @@ public final class RepairSource {
         this.epoch = context.clusterEpoch();
         this.maxMessageBytes = config.maxMessageBytes();
         this.mergers = mergers;
+        this.limiter = new BandwidthLimiter(scheduler, config.sendBytesPerSecond());
+        context.rpc()
+                .registerReceiver(
+                        ReportCorruptCopy.class, (_, report) -> verifySegment(report.tabletId(), report.location()));
     }
 
     public CompletableFuture<FetchVersions.Response> fetchVersions(FetchVersions request) {
@@ -73,13 +80,16 @@ public final class RepairSource {
         List<Rowset> rowsets = replica.getRowsets().stream()
                 .filter(rowset -> !rowset.getVersions().intersect(versions).isEmpty())
                 .sorted(Comparator.comparingLong(rowset -> rowset.getVersions().getMinVersion()))
+                .limit(RowsetExporter.MAX_ROWSET_COUNT)
                 .toList();
         var exporter = new RowsetExporter(replicas.getSchema(replica), versions, maxMessageBytes, mergers);
         return segmentStore
                 .readEntries(
-                        request.urgent() ? WorkClass.QUERY : WorkClass.BACKGROUND,
+                        request.urgent() ? WorkClass.QUERY : WorkClass.COPY,
                         rowsets,
                         () -> new FetchVersions.Response(incarnation, exporter.exportRowsets(rowsets)))
+                .thenApply(response ->
+                        response.withDelay(limiter.chargeBytes(response.countInlineBytes(), request.getPriority())))
                 .exceptionallyCompose(failure -> {
                     verifier.handleReadFailure("export", replica, rowsets, CinderException.from(failure));
                     return CompletableFuture.failedFuture(failure);
@@ -98,10 +108,32 @@ public final class RepairSource {
         }
         StoredSegment segment = found.get();
         int length = (int) Math.min(maxMessageBytes, segment.getSizeBytes() - request.segmentOffset());
-        return segmentStore.readSegments(
-                WorkClass.BACKGROUND,
-                List.of(segment),
-                () -> new ReadSegmentRange.Response(segment.readRange(request.segmentOffset(), length)));
+        Duration delay = request.priority() == null ? Duration.ZERO : limiter.chargeBytes(length, request.priority());
+        return segmentStore
+                .readSegments(
+                        WorkClass.COPY,
+                        List.of(segment),
+                        () -> new ReadSegmentRange.Response(segment.readRange(request.segmentOffset(), length), delay))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        verifySegment(request.tabletId(), request.location());
+                    }
+                });
+    }
+
+    /// Masks the rowset of a segment that could not be copied, if the segment is corrupt or unreadable.
+    private void verifySegment(TabletId tabletId, FetchVersions.SegmentLocation location) {
+        Replica replica = replicas.findReplica(tabletId);
+        if (replica == null) {
+            return;
+        }
+        for (Rowset rowset : replica.getRowsets()) {
+            for (StoredSegment segment : rowset.getSegments()) {
+                if (SegmentLocations.locateSegment(segment).equals(location)) {
+                    verifier.verifySegments(replica, rowset, List.of(segment), () -> {});
+                }
+            }
+        }
     }
 
     public CompletableFuture<LocatePendingSegments.Response> locatePendingSegments(LocatePendingSegments request) {
@@ -137,7 +169,8 @@ public final class RepairSource {
                     .map(LoggedSegment::stored);
         }
         return Optional.ofNullable(replicas.findReplica(tabletId)).stream()
-                .flatMap(replica -> replica.getRowsets().stream())
+                // Most requests are for the newest merge.
+                .flatMap(replica -> replica.getRowsets().reversed().stream())
                 .flatMap(rowset -> rowset.getSegments().stream());
     }
 

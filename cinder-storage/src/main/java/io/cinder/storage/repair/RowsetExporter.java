@@ -19,11 +19,11 @@ import java.util.List;
 
 /// Builds one response to [FetchVersions] within the message size. It blocks, and is used once.
 ///
-/// A rowset is sent unchanged, which costs no row work, unless the peer lacks only a small part of it. Every byte is
-/// verified first, so that the source, and not its peer, finds corruption.
+/// A rowset is sent unchanged, which costs no row work, unless the peer lacks only a small part of it. A large
+/// rowset is only located, not read.
 final class RowsetExporter {
     /// Bounds the segments that one response adds to the peer's compaction debt.
-    private static final int MAX_ROWSET_COUNT = 48;
+    static final int MAX_ROWSET_COUNT = 48;
     /// Rewriting a row costs several times as much CPU as sending it unchanged.
     private static final double MAX_EXTRACTED_ROW_FRACTION = 0.125;
 
@@ -57,9 +57,6 @@ final class RowsetExporter {
     }
 
     private void exportWholeRowset(Rowset rowset, boolean inline) {
-        if (!inline) {
-            rowset.verifyChecksums();
-        }
         List<RemoteSegment> segments = new ArrayList<>();
         for (StoredSegment segment : rowset.getSegments()) {
             segments.add(

@@ -47,18 +47,23 @@ final class RowsetImporter {
             Replica replica,
             FetchVersions.Response response,
             WorkClass workClass) {
-        this.replicas = replicas;
+        this(replicas, peers, replica, response, workClass, CopyControl.UNLIMITED);
+    }
 
+    RowsetImporter(
+            ReplicaStore replicas,
+            PeerClient peers,
+            Replica replica,
+            FetchVersions.Response response,
+            WorkClass workClass,
+            CopyControl control) {
+        this.replicas = replicas;
         this.replica = replica;
         this.response = response;
         this.workClass = workClass;
         this.disk = replica.selectDisk();
         this.writer = disk.createWriter();
-        this.copier = new SegmentCopier(disk, peers, writer, workClass);
-    }
-
-    SegmentCopier getCopier() {
-        return copier;
+        this.copier = new SegmentCopier(disk, peers, writer, workClass, control);
     }
 
     /// Returns the number of bytes installed.
@@ -76,7 +81,7 @@ final class RowsetImporter {
         CompletableFuture<?> copied = CompletableFuture.allOf();
         for (RemoteSegment segment : remote.segments()) {
             if (segment instanceof SegmentLocation location) {
-                var request = new ReadSegmentRange(response.source(), replica.getTabletId(), null, location, 0);
+                var request = new ReadSegmentRange(response.source(), replica.getTabletId(), null, location);
                 copied = copied.thenCompose(_ -> copier.copySegment(request)).thenAccept(segments::add);
             }
         }

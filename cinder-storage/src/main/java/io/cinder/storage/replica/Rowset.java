@@ -66,13 +66,6 @@ public final class Rowset implements SegmentHolder {
         return opened;
     }
 
-    /// Reads every byte again, footers included. It blocks.
-    ///
-    /// @throws CinderException with `CORRUPT_DATA` if a checksum does not match
-    public void verifyChecksums() {
-        segments.forEach(segment -> readFooter(segment).verifyChecksums());
-    }
-
     /// Returns the transaction and the total row count of each visible version, ascending. It blocks.
     public List<SegmentVersion> readVersions() {
         return SegmentSelection.readVersions(openSegments());

@@ -88,7 +88,7 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
         return ByteReader.openSection(bytes, offset, getPageLength(pageIndex), "hash index");
     }
 
-    private int getPageLength(int pageIndex) {
+    int getPageLength(int pageIndex) {
         return (int) (getPageOffset(pageIndex + 1) - getPageOffset(pageIndex));
     }
 

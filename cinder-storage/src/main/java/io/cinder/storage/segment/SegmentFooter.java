@@ -5,6 +5,7 @@ import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
 
 /// The decoded footer of a segment; see [SegmentFormat].
 ///
@@ -76,6 +77,21 @@ record SegmentFooter(
 
     long getHashIndexOffset() {
         return getVersionTableOffset() + versionTableLength;
+    }
+
+    /// Returns the length of each section before the footer, with its checksum.
+    long[] listSectionLengths() {
+        LongStream.Builder lengths = LongStream.builder();
+        for (int index = 1; index < chunkOffsets.length; index++) {
+            lengths.add(chunkOffsets[index] - chunkOffsets[index - 1]);
+        }
+        if (versionTableLength > 0) {
+            lengths.add(versionTableLength);
+        }
+        for (int pageIndex = 0; pageIndex < hashIndex.pageCount(); pageIndex++) {
+            lengths.add(hashIndex.getPageLength(pageIndex));
+        }
+        return lengths.build().toArray();
     }
 
     private static Trailer readTrailer(ByteBuffer tail, long sizeBytes) {

@@ -9,6 +9,7 @@ import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.repair.CopyControl;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.SegmentCopier;
 import io.cinder.storage.store.StorageDisk;
@@ -31,7 +32,7 @@ final class PartCopy {
     PartCopy(StorageDisk disk, PeerClient peers, SegmentFileWriter writer, PartId part, FileTask.MergedPart merged) {
 
         this.peers = peers;
-        this.copier = new SegmentCopier(disk, peers, writer, WorkClass.BULK_IO);
+        this.copier = new SegmentCopier(disk, peers, writer, WorkClass.BULK_IO, CopyControl.UNLIMITED);
         this.part = part;
         this.merged = merged;
     }
@@ -66,8 +67,7 @@ final class PartCopy {
     }
 
     private CompletableFuture<TabletMerge.Output> copySegment(LocatePendingSegments.LocatedSegment segment) {
-        var request =
-                new ReadSegmentRange(merged.holder(), part.tabletId(), part.transactionId(), segment.location(), 0);
+        var request = new ReadSegmentRange(merged.holder(), part.tabletId(), part.transactionId(), segment.location());
         return copier.copySegment(request).thenApply(stored -> new TabletMerge.Output(stored, segment.rowCount()));
     }
 }

@@ -72,7 +72,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
             case LOAD, QUERY -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
-            case BACKLOG, BACKGROUND, BULK, BULK_IO -> Math.max(2, processorCount / 2);
+            case BACKLOG, BACKGROUND, COPY, BULK, BULK_IO -> Math.max(2, processorCount / 2);
         };
     }
 
@@ -118,7 +118,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
             case LOG_IO, LOAD -> 0;
-            case QUERY, BACKGROUND, BULK_IO -> SCAN_NICE_INCREMENT;
+            case QUERY, BACKGROUND, COPY, BULK_IO -> SCAN_NICE_INCREMENT;
             case BACKLOG, BULK -> BULK_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
