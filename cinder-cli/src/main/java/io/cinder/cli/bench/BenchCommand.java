@@ -90,7 +90,7 @@ public final class BenchCommand extends BaseCommand {
     }
 
     private void warmUp(BenchContext context) {
-        if (!options.warmup.isPositive()) {
+        if (!options.warmup.isPositive() || options.scenario == Scenario.RECONNECT_BURST) {
             return;
         }
         getErrorOutput().printf("Warming up for %d s...%n", options.warmup.toSeconds());

@@ -64,7 +64,12 @@ record ReconnectBurstScenario(BenchContext context) {
         SalesTable controlTable = createTable("control");
         List<BacklogRun.Entry> backlog = generateBacklog(burstTable.getGenerator(), secondAuthorization);
         SalesBatch liveBatch = burstTable.getGenerator().generateLiveBatch(MAX_BODY_COUNT, getLiveBatchBytes());
+        warmUp(backlog, liveBatch);
         BacklogRun.Result burst = new BacklogRun(context, burstTable, backlog).loadBacklog(backlog.size(), liveBatch);
+        boolean hasAllNodes = context.options().fault != BacklogRun.Fault.KILL_NODE;
+        if (hasAllNodes) {
+            checkAndDrop(burstTable);
+        }
         List<BacklogRun.Entry> fastBacklog = backlog.stream()
                 .map(entry -> new BacklogRun.Entry(entry.batch(), entry.authorization(), /* isSlow= */ false))
                 .toList();
@@ -86,8 +91,34 @@ record ReconnectBurstScenario(BenchContext context) {
         cluster.start();
         cluster.waitUntilCaughtUp();
         context.closeNodeConnections();
-        burstTable.checkAllReplicas();
-        controlTable.checkAllReplicas();
+        if (!hasAllNodes) {
+            checkAndDrop(burstTable);
+        }
+        checkAndDrop(controlTable);
+    }
+
+    /// Runs the control's traffic, so that the measurements do not include its compilation.
+    private void warmUp(List<BacklogRun.Entry> backlog, SalesBatch liveBatch) {
+        BenchOptions options = context.options();
+        SalesTable table = createTable("warmup");
+        try (Traffic traffic = context.createTraffic(table, context.getNodeIndexes())) {
+            traffic.startDayQueries(options.queriesPerSecond, options.getDayCount());
+            traffic.startLoop(() -> pushCopy(table, liveBatch));
+            for (int index = 0; index < options.getClientCount(); index++) {
+                traffic.startLoop(() -> pushCopy(
+                        table,
+                        backlog.get(ThreadLocalRandom.current().nextInt(backlog.size()))
+                                .batch()));
+            }
+            traffic.runFor(options.warmup);
+        }
+        table.drop();
+    }
+
+    /// A dropped table leaves no compaction for the next measurement.
+    private static void checkAndDrop(SalesTable table) {
+        table.checkAllReplicas();
+        table.drop();
     }
 
     /// The first batch creates the partitions, so that both tables have replicas on a node that is killed later.

@@ -140,6 +140,10 @@ public final class SalesTable {
                 .at("/rows/0"));
     }
 
+    public void drop() {
+        database.getClient().executeQuery(database.getName(), "DROP TABLE IF EXISTS " + name + " FORCE");
+    }
+
     String getName() {
         return name;
     }
