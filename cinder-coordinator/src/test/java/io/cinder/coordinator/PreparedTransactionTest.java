@@ -246,6 +246,7 @@ class PreparedTransactionTest {
                             .map(part ->
                                     new Prepare.ConfirmedTablet(part.manifest().tabletId(), 1))
                             .toList(),
+                    Set.of(),
                     Set.of()));
         });
         return requests;

@@ -42,6 +42,7 @@ final class PrepareHandler {
     private final PendingStore pending;
     private final Compactor compactor;
     private final PendingSegmentFetcher fetcher;
+    private final CompactionBacklogThrottle throttle;
 
     /// The share of a request that belongs to one disk.
     private static final class DiskWrite {
@@ -55,6 +56,7 @@ final class PrepareHandler {
             ReplicaStore replicas,
             PendingStore pending,
             Compactor compactor,
+            int maxSegmentCount,
             PendingSegmentFetcher fetcher) {
         this.incarnation = context.incarnation();
         this.scheduler = context.environment().scheduler();
@@ -62,6 +64,13 @@ final class PrepareHandler {
         this.pending = pending;
         this.compactor = compactor;
         this.fetcher = fetcher;
+        // The margin takes the last confirmed part, so that a majority does not reach the count at which it refuses.
+        this.throttle = new CompactionBacklogThrottle(
+                scheduler,
+                maxSegmentCount - maxSegmentCount / 10,
+                this::countUnmergedSegments,
+                part -> !pending.getSegments(part).isEmpty());
+        replicas.addListener(replica -> throttle.handleChange(replica.getTabletId()));
     }
 
     CompletableFuture<Prepare.Response> handlePrepare(Prepare request) {
@@ -69,7 +78,7 @@ final class PrepareHandler {
         Map<StorageDisk, DiskWrite> writes = divideRequest(request, refusedTabletIds);
         List<CompletableFuture<Void>> results = new ArrayList<>();
         writes.forEach((disk, write) -> results.add(storeSegments(request.transactionId(), disk, write)));
-        return awaitDisks(results).handle((_, failure) -> {
+        CompletableFuture<List<TabletManifest>> wholeParts = awaitDisks(results).handle((_, failure) -> {
             if (failure != null && writes.values().stream().noneMatch(write -> write.succeeded)) {
                 throw CinderException.from(failure);
             }
@@ -78,8 +87,17 @@ final class PrepareHandler {
                     write.segments.forEach(segment -> refusedTabletIds.add(segment.tabletId()));
                 }
             }
-            return new Prepare.Response(incarnation, confirmParts(request), refusedTabletIds);
+            return request.confirmations().stream()
+                    .map(Prepare.Confirmation::manifest)
+                    .filter(manifest -> pending.holdsWholePart(request.transactionId(), manifest))
+                    .toList();
         });
+        return wholeParts.thenCompose(parts -> throttle.awaitRoom(request.transactionId(), parts)
+                .thenApply(deferredTabletIds -> new Prepare.Response(
+                        incarnation,
+                        confirmParts(request.transactionId(), parts, deferredTabletIds),
+                        refusedTabletIds,
+                        deferredTabletIds)));
     }
 
     private Set<TabletId> findTabletsOverLimit(Prepare request) {
@@ -156,17 +174,18 @@ final class PrepareHandler {
         return Futures.allOf(fetches);
     }
 
-    private List<Prepare.ConfirmedTablet> confirmParts(Prepare request) {
-        List<Prepare.ConfirmedTablet> confirmedTablets =
-                new ArrayList<>(request.confirmations().size());
-        for (Prepare.Confirmation confirmation : request.confirmations()) {
-            TabletManifest manifest = confirmation.manifest();
-            if (pending.holdsWholePart(request.transactionId(), manifest)) {
-                Replica replica = replicas.findReplica(manifest.tabletId());
-                confirmedTablets.add(new Prepare.ConfirmedTablet(
-                        manifest.tabletId(), replica == null ? 0 : compactor.getCompactionDebt(replica)));
-            }
-        }
-        return confirmedTablets;
+    /// Checks each part again, because it may have been lost during the wait.
+    private List<Prepare.ConfirmedTablet> confirmParts(
+            TransactionId transactionId, List<TabletManifest> parts, Set<TabletId> deferredTabletIds) {
+        return parts.stream()
+                .filter(part ->
+                        !deferredTabletIds.contains(part.tabletId()) && pending.holdsWholePart(transactionId, part))
+                .map(part -> new Prepare.ConfirmedTablet(part.tabletId(), countUnmergedSegments(part.tabletId())))
+                .toList();
+    }
+
+    private int countUnmergedSegments(TabletId tabletId) {
+        Replica replica = replicas.findReplica(tabletId);
+        return replica == null ? 0 : compactor.getCompactionDebt(replica);
     }
 }

@@ -148,7 +148,8 @@ public final class StorageService {
 
     private void registerLoadHandlers() {
         var fetcher = new PendingSegmentFetcher(scheduler, replicas, pending, peers, config.repair());
-        var prepares = new PrepareHandler(context, replicas, pending, compactor, fetcher);
+        var prepares = new PrepareHandler(
+                context, replicas, pending, compactor, config.compaction().maxSegmentCount(), fetcher);
         lifecycle.registerHandler(Prepare.class, request -> {
             subscriber.recordPrepare();
             return prepares.handlePrepare(request);

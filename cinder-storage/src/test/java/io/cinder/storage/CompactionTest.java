@@ -190,7 +190,10 @@ class CompactionTest {
     void storesOtherTabletsOnceWhenOneReplicaIsAtItsSegmentLimit() {
         var cluster = new StorageCluster(11, StorageCluster.SMALL_CONFIG, 2);
         cluster.getNode(0).stallWorkers(EnumSet.complementOf(EnumSet.of(WorkClass.LOG_IO)));
-        cluster.runLoads(StorageCluster.SMALL_CONFIG.compaction().maxSegmentCount(), 1, 0);
+        StorageCluster.Load largeLoad = cluster.beginLoad(
+                List.of(TABLET), StorageCluster.SMALL_CONFIG.compaction().maxSegmentCount(), 1);
+        cluster.prepareLoad(largeLoad, 0);
+        cluster.commitLoad(largeLoad);
         cluster.simulation.runFor(Duration.ofSeconds(1));
         StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 10);
         Prepare request = load.createLastPrepare(load.segments());

@@ -157,7 +157,7 @@ public final class LoadTransaction {
         }
         Duration timeout =
                 confirmsParts ? getConfirmationTimeout() : context.config().quorumTimeout();
-        var round = new PrepareRound(context, id, table.id(), router.routeSegments(segments, confirmsParts), timeout);
+        var round = new PrepareRound(context, id, router.routeSegments(segments, confirmsParts), timeout);
         runningRounds.add(round);
         return round.start().whenComplete((_, _) -> runningRounds.remove(round));
     }

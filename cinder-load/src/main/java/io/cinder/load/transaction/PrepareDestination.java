@@ -73,6 +73,17 @@ final class PrepareDestination {
         return new CommitTransaction.Acknowledgement(requireNonNull(incarnation), acknowledgedIndexes);
     }
 
+    /// Returns whether the node holds all parts, and withholds some confirmations until compaction makes room.
+    boolean isOnlyDeferred(Prepare.Response response) {
+        int deferredCount = response.deferredTabletIds().size();
+        return deferredCount > 0 && deferredCount + response.confirmedTablets().size() == confirmations.size();
+    }
+
+    /// Makes later requests carry only the confirmations.
+    void omitSegments() {
+        segments = List.of();
+    }
+
     /// Keeps an unanswered call to one node from retaining the segments of all nodes.
     void releaseSegments() {
         segments = List.of();

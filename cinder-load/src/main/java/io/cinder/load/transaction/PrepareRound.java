@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Cancellable;
@@ -31,40 +30,31 @@ final class PrepareRound {
     private final TransactionContext context;
     private final Scheduler scheduler;
     private final TransactionId transactionId;
-    private final TableId tableId;
+
     private final Duration timeout;
     private final List<TabletDescriptor> tablets = new ArrayList<>();
     private final Map<TabletId, Integer> confirmationIndexes = new HashMap<>();
     private final Map<NodeId, PrepareDestination> destinations = new LinkedHashMap<>();
     private final BitSet indexesWithoutMajority = new BitSet();
     private final CompletableFuture<List<Acknowledgement>> result = new CompletableFuture<>();
-    private int maxSegmentsPerTablet;
+
     private long deadlineNanos;
     private Cancellable resendTimer = () -> {};
     private String lastError = "none";
 
-    PrepareRound(
-            TransactionContext context,
-            TransactionId transactionId,
-            TableId tableId,
-            List<TabletWrite> writes,
-            Duration timeout) {
+    PrepareRound(TransactionContext context, TransactionId transactionId, List<TabletWrite> writes, Duration timeout) {
+
         this.context = context;
         this.scheduler = context.getScheduler();
         this.transactionId = transactionId;
-        this.tableId = tableId;
+
         this.timeout = timeout;
         writes.forEach(this::addWrite);
     }
 
     /// The acknowledgements in the result index the constructor's `writes`.
     CompletableFuture<List<Acknowledgement>> start() {
-        context.prepareWindow()
-                .runWhenAdmitted(
-                        tableId,
-                        result,
-                        () -> context.debtThrottle()
-                                .runWhenAdmitted(tableId, maxSegmentsPerTablet, this::sendFirstRequests));
+        sendFirstRequests();
         return result;
     }
 
@@ -79,7 +69,7 @@ final class PrepareRound {
         int index = tablets.size();
         tablets.add(write.tablet());
         indexesWithoutMajority.set(index);
-        maxSegmentsPerTablet = Math.max(maxSegmentsPerTablet, write.segments().size());
+
         if (write.confirmation() != null) {
             confirmationIndexes.put(write.tablet().id(), index);
         }
@@ -98,13 +88,14 @@ final class PrepareRound {
         deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
         resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
         for (PrepareDestination destination : destinations.values()) {
-            if (!context.surplusBudget().isExhausted(destination.nodeId)) {
+            if (!context.postQuorumBudget().isExhausted(destination.nodeId)) {
                 sendRequest(destination);
             }
         }
         for (PrepareDestination destination : destinations.values()) {
             if (destination.runningCallCount == 0 && !sendIfIndispensable(destination)) {
                 context.droppedPrepares().inc();
+                context.node().peerHealth().suspectNode(destination.nodeId);
             }
         }
     }
@@ -156,6 +147,7 @@ final class PrepareRound {
                 scheduler,
                 response -> {
                     context.backlogDetector().recordResponse(destination.nodeId, callNanos);
+                    context.node().peerHealth().recordResponse(destination.nodeId, callNanos);
                     handleResponse(destination, response);
                 },
                 failure -> handleFailure(destination, failure.getMessage()));
@@ -182,20 +174,24 @@ final class PrepareRound {
             return;
         }
         endCall(destination);
-        // Late responses count too, because the median debt needs every replica's segment count.
-        BitSet indexes = confirmationIndexes.isEmpty()
-                ? findStoredIndexes(destination, response)
-                : recordConfirmations(response);
         if (result.isDone()) {
             return;
         }
+        BitSet indexes = confirmationIndexes.isEmpty()
+                ? findStoredIndexes(destination, response)
+                : findConfirmedIndexes(response);
         destination.addAcknowledgements(response.incarnation(), indexes);
         for (int index = destination.votingIndexes.nextSetBit(0);
                 index >= 0;
                 index = destination.votingIndexes.nextSetBit(index + 1)) {
             indexesWithoutMajority.set(index, !hasMajority(index, /* countsRunningCalls= */ false));
         }
-        if (!completeIfSatisfied()) {
+        if (completeIfSatisfied()) {
+            return;
+        }
+        if (destination.isOnlyDeferred(response)) {
+            repeatConfirmations(destination, response);
+        } else {
             retryIfAwaited(
                     destination,
                     response.refusedTabletIds().isEmpty()
@@ -213,22 +209,26 @@ final class PrepareRound {
         return indexes;
     }
 
-    private BitSet recordConfirmations(Prepare.Response response) {
+    private BitSet findConfirmedIndexes(Prepare.Response response) {
         var indexes = new BitSet();
-        for (Prepare.ConfirmedTablet confirmed : response.confirmedTablets()) {
-            int index = requireNonNull(confirmationIndexes.get(confirmed.tabletId()));
-            indexes.set(index);
-            TabletDescriptor tablet = tablets.get(index);
-            int replicaIndex =
-                    tablet.replicaNodeIds().indexOf(response.incarnation().nodeId());
-            if (replicaIndex >= 0) {
-                context.debtThrottle().recordSegmentCount(tableId, tablet, replicaIndex, confirmed.segmentCount());
-            }
-        }
+        response.confirmedTablets()
+                .forEach(confirmed -> indexes.set(requireNonNull(confirmationIndexes.get(confirmed.tabletId()))));
         return indexes;
     }
 
+    /// Needs no delay, because the replica has delayed its response.
+    private void repeatConfirmations(PrepareDestination destination, Prepare.Response response) {
+        destination.omitSegments();
+        if (destination.runningCallCount == 0 && !getAwaitedIndexes(destination).isEmpty()) {
+            lastError = "nodeId=%s: compaction is behind for tabletIds=%s"
+                    .formatted(destination.nodeId, response.deferredTabletIds());
+            context.deferredPrepares().inc();
+            sendRequest(destination);
+        }
+    }
+
     private void handleFailure(PrepareDestination destination, String error) {
+        context.node().peerHealth().suspectNode(destination.nodeId);
         endCall(destination);
         if (!result.isDone()) {
             retryIfAwaited(destination, error);
@@ -257,7 +257,7 @@ final class PrepareRound {
     private void endCall(PrepareDestination destination) {
         destination.runningCallCount--;
         if (result.isDone() && destination.runningCallCount == 0) {
-            context.surplusBudget().removeRequest(destination);
+            context.postQuorumBudget().removeRequest(destination);
         }
     }
 
@@ -302,7 +302,7 @@ final class PrepareRound {
         for (PrepareDestination destination : destinations.values()) {
             destination.releaseSegments();
             if (destination.runningCallCount > 0) {
-                context.surplusBudget().addRequest(destination);
+                context.postQuorumBudget().addRequest(destination);
             }
         }
     }

@@ -8,21 +8,15 @@ import java.time.Duration;
 /// @param quorumTimeout for one round of prepares; it spans the restart of a node
 /// @param resendInterval how long a prepare that is still needed may go unanswered; far above the time of an fsync
 /// @param retryDelay the pause after a failed request
-/// @param maxSurplusBytes the limit of a [SurplusBudget]
+/// @param maxPostQuorumBytes the limit of a [PostQuorumBudget]
 /// @param maxNewPartitionCount stops a load whose partition column holds wrong values; five years of days fit
-/// @param debtStartSegmentCount pacing starts above this; compaction that keeps up stays below it
-/// @param debtHighSegmentCount pacing reaches `debtHighInterval` here, which leaves room below 200 for running loads
-/// @param debtHighInterval the time per new segment of a tablet at `debtHighSegmentCount`
 public record TransactionConfig(
         Duration coordinatorTimeout,
         Duration quorumTimeout,
         Duration resendInterval,
         Duration retryDelay,
-        long maxSurplusBytes,
-        int maxNewPartitionCount,
-        int debtStartSegmentCount,
-        int debtHighSegmentCount,
-        Duration debtHighInterval) {
+        long maxPostQuorumBytes,
+        int maxNewPartitionCount) {
     public static TransactionConfig forHeap(long heapBytes) {
         return new TransactionConfig(
                 Duration.ofSeconds(15),
@@ -30,9 +24,6 @@ public record TransactionConfig(
                 Duration.ofSeconds(1),
                 Duration.ofMillis(100),
                 heapBytes / 16,
-                2_000,
-                90,
-                150,
-                Duration.ofMillis(50));
+                2_000);
     }
 }

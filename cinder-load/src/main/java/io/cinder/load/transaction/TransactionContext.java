@@ -23,12 +23,12 @@ import org.slf4j.LoggerFactory;
 record TransactionContext(
         NodeContext node,
         TransactionConfig config,
-        SurplusBudget surplusBudget,
+        PostQuorumBudget postQuorumBudget,
         BacklogDetector backlogDetector,
-        PrepareWindow prepareWindow,
-        DebtThrottle debtThrottle,
+
         RunningTransactions running,
-        Counter droppedPrepares) {
+        Counter droppedPrepares,
+        Counter deferredPrepares) {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionContext.class);
 
     /// Keeps an error message that quotes input from inflating the replicated log.

@@ -6,6 +6,7 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
@@ -33,9 +34,9 @@ public final class TransactionFactory {
     private long lastRequestNumber;
 
     public TransactionFactory(NodeContext node, TransactionConfig config, PrometheusRegistry registry) {
-        Counter delayedRounds = Counter.builder()
+        Counter deferredPrepares = Counter.builder()
                 .name("cinder_load_paced_rounds_total")
-                .help("Rounds of prepares that waited because of compaction debt")
+                .help("Prepares that a replica deferred until compaction makes room")
                 .withoutExemplars()
                 .register(registry);
         Counter droppedPrepares = Counter.builder()
@@ -44,16 +45,16 @@ public final class TransactionFactory {
                 .withoutExemplars()
                 .register(registry);
         Scheduler scheduler = node.environment().scheduler();
-        var debtThrottle = new DebtThrottle(scheduler, config, delayedRounds);
+
         this.context = new TransactionContext(
                 node,
                 config,
-                new SurplusBudget(scheduler, config.maxSurplusBytes()),
+                new PostQuorumBudget(
+                        scheduler, node.environment().memory().getPool(MemoryShare.LOAD), config.maxPostQuorumBytes()),
                 new BacklogDetector(scheduler, config.resendInterval()),
-                new PrepareWindow(scheduler),
-                debtThrottle,
                 new RunningTransactions(),
-                droppedPrepares);
+                droppedPrepares,
+                deferredPrepares);
         node.rpc().registerReceiver(ReportOpenTransactions.class, (_, report) -> context.abortOrphans(report));
         this.metadata = node.metadata();
         this.twoPhaseTransactions = new TwoPhaseTransactions(context, this);

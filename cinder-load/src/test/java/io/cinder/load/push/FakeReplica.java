@@ -1,5 +1,6 @@
 package io.cinder.load.push;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -23,6 +24,9 @@ final class FakeReplica {
     final List<Prepare> requests = new ArrayList<>();
     final Set<TabletId> refusedTabletIds = new LinkedHashSet<>();
     NodeIncarnation incarnation;
+
+    /// How many of the next responses defer their confirmations.
+    int deferralCount;
 
     /// Responses wait for this, as for an fsync.
     CompletableFuture<Empty> sync = CompletableFuture.completedFuture(Empty.INSTANCE);
@@ -60,7 +64,16 @@ final class FakeReplica {
                                 == manifest.segmentCount())
                         .map(manifest -> new Prepare.ConfirmedTablet(manifest.tabletId(), 1))
                         .toList(),
-                refusedTabletIds);
+                refusedTabletIds,
+                Set.of());
+        if (deferralCount-- > 0) {
+            return CompletableFuture.completedFuture(new Prepare.Response(
+                    incarnation,
+                    List.of(),
+                    Set.of(),
+                    new LinkedHashSet<>(
+                            Lists.transform(response.confirmedTablets(), Prepare.ConfirmedTablet::tabletId))));
+        }
         return sync.thenApply(_ -> response);
     }
 }

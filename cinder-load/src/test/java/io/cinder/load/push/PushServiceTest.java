@@ -252,6 +252,19 @@ class PushServiceTest {
         assertCommittedOnMajority("label", LARGE_ROW_COUNT);
     }
 
+    @Test
+    void repeatsOnlyConfirmationsThatReplicaDeferred() {
+        processes.get(2).kill();
+        replicas.get(1).deferralCount = 2;
+
+        assertThat(awaitOutcome(startPush(3, "label", SMALL_BODY))).isEqualTo("LOADED");
+
+        assertThat(replicas.get(1).requests)
+                .map(request -> request.segments().isEmpty())
+                .containsExactly(false, true, true);
+        assertCommittedOnMajority("label", 100);
+    }
+
     private List<CompletableFuture<PushReport>> startSlowAttempts(CompletableFuture<Empty> sync, int attemptCount) {
         replicas.forEach(replica -> replica.sync = sync);
         List<CompletableFuture<PushReport>> pushes = new ArrayList<>();

@@ -27,10 +27,14 @@ public record Prepare(TransactionId transactionId, List<PendingSegment> segments
 
     /// @param confirmedTablets the confirmations whose part is whole and durable on this node
     /// @param refusedTabletIds the replicas at their segment limit, whose segments were not stored
+    /// @param deferredTabletIds the parts that are whole, but wait for compaction; the loader asks again at once
     public record Response(
-            NodeIncarnation incarnation, List<ConfirmedTablet> confirmedTablets, Set<TabletId> refusedTabletIds) {}
+            NodeIncarnation incarnation,
+            List<ConfirmedTablet> confirmedTablets,
+            Set<TabletId> refusedTabletIds,
+            Set<TabletId> deferredTabletIds) {}
 
-    /// @param segmentCount the segments of the whole replica, which is its compaction debt
+    /// @param segmentCount the segments of the whole replica, by which loaders of release 0.1.0 pace themselves
     public record ConfirmedTablet(TabletId tabletId, int segmentCount) {}
 
     @Override

@@ -27,12 +27,11 @@ public record CompactionConfig(
         long maxMergeBytes,
         long memoryBytes) {
     public static final CompactionConfig DEFAULT = new CompactionConfig(
-            // The first 1,900 loads of a tablet are then rewritten once, and the count stays below 90, where
-            // loaders start pacing.
+            // The first 1,900 loads of a tablet are then rewritten once, and no load waits for compaction.
             64,
             // The fixed cost per segment is then a small part of any scan.
             20,
-            // With 50 loads in flight, the count stays within 200.
+            // Loads wait from nine tenths of this, which holds the inputs of two merges.
             150,
             // Longer than the intervals within a burst of loads.
             Duration.ofSeconds(2),

@@ -43,8 +43,7 @@ import org.jspecify.annotations.Nullable;
 /// The replicas of a tablet become due one after the other. The first to start a merge claims its versions, and the
 /// others fetch the result.
 public final class Compactor {
-    /// Each merge rank adds this share to the active segment count. By default that gives 64, 76 and 88, which is just
-    /// below the count at which loaders pace.
+    /// Each merge rank adds this share to the active segment count. By default that gives 64, 76 and 88.
     private static final double RANK_SEGMENT_COUNT_RATIO = 0.1875;
 
     private static final int MAX_RANK = 2;
@@ -128,8 +127,7 @@ public final class Compactor {
         return compactedRowCount;
     }
 
-    /// Returns the segment count by which loaders pace themselves. It leaves out large segments, and the inputs of
-    /// large
+    /// Returns the segment count by which loads are throttled. It leaves out large segments, and the inputs of large
     /// merges that are running here or on a peer: those take long even when compaction keeps up.
     public int getCompactionDebt(Replica replica) {
         int segmentCount = policy.countSegments(replica.getRowsets(), SizeClass.SMALL);

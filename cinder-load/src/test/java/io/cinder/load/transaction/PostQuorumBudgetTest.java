@@ -3,18 +3,21 @@ package io.cinder.load.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.core.memory.MemoryPool;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SurplusBudgetTest {
+class PostQuorumBudgetTest {
     private static final NodeId NODE_ID = new NodeId(1);
 
     private final Simulation simulation = new Simulation(1);
-    private final SurplusBudget budget =
-            new SurplusBudget(simulation.addProcess("node").getEnvironment().scheduler(), Long.MAX_VALUE);
+    private final PostQuorumBudget budget = new PostQuorumBudget(
+            simulation.addProcess("node").getEnvironment().scheduler(),
+            MemoryPool.createRoot("load", 1 << 20),
+            Long.MAX_VALUE);
 
     @Test
     void isExhaustedOnlyWhileManyRequestsAreLate() {

@@ -1,6 +1,8 @@
 package io.cinder.load.transaction;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,7 +13,7 @@ import java.util.Map;
 ///
 /// No load waits for these requests, so without a bound a paused node would pin a copy of everything loaded during its
 /// pause. A node beyond the bound gets only the prepares that a majority needs, and repairs the rest.
-final class SurplusBudget {
+final class PostQuorumBudget {
     /// One slow node may use this fraction of the budget, so that the other nodes still get all their copies.
     private static final int NODE_SHARE_DIVISOR = 2;
 
@@ -30,17 +32,18 @@ final class SurplusBudget {
     private final Scheduler scheduler;
     private final long maxBytes;
     private final Map<NodeId, Backlog> backlogs = new HashMap<>();
-    private long totalBytes;
+    private final MemoryReservation reservation;
 
-    SurplusBudget(Scheduler scheduler, long maxBytes) {
+    PostQuorumBudget(Scheduler scheduler, MemoryPool pool, long maxBytes) {
         this.scheduler = scheduler;
         this.maxBytes = maxBytes;
+        this.reservation = pool.openReservation("prepares beyond the majority");
     }
 
     boolean isExhausted(NodeId nodeId) {
         Backlog backlog = getBacklog(nodeId);
         return backlog.sizeBytes >= maxBytes / NODE_SHARE_DIVISOR
-                || (backlog.sizeBytes > 0 && totalBytes >= maxBytes)
+                || (backlog.sizeBytes > 0 && reservation.getSizeBytes() >= maxBytes)
                 || isLagging(backlog);
     }
 
@@ -48,14 +51,14 @@ final class SurplusBudget {
         Backlog backlog = getBacklog(destination.nodeId);
         backlog.startNanosByRequest.put(destination, scheduler.getNanoTime());
         backlog.sizeBytes += destination.getSizeBytes();
-        totalBytes += destination.getSizeBytes();
+        reservation.forceAddBytes(destination.getSizeBytes());
     }
 
     void removeRequest(PrepareDestination destination) {
         Backlog backlog = getBacklog(destination.nodeId);
         backlog.startNanosByRequest.remove(destination);
         backlog.sizeBytes -= destination.getSizeBytes();
-        totalBytes -= destination.getSizeBytes();
+        reservation.forceAddBytes(-destination.getSizeBytes());
     }
 
     private boolean isLagging(Backlog backlog) {
