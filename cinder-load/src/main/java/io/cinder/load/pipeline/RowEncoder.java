@@ -12,7 +12,6 @@ import io.cinder.format.parquet.RowGroupReader;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.load.transform.RowTransformer;
 import io.cinder.protocol.metadata.TableDefinition;
-import io.cinder.storage.segment.EncodedSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -50,16 +49,17 @@ public final class RowEncoder {
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
         ColumnBatch batch = workspace.getBatch(getPlan());
         RowTransformer transformer = mapping.createTransformer();
-        List<EncodedSegment> segments = new ArrayList<>();
-        Runnable addSegments = () ->
-                segments.addAll(encodeRows(transformer.transformBatch(batch, workspace.parser::getRowLine), workspace));
+        var output = new ChunkOutput(mapping.getSchema(), workspace);
+        Runnable addSegments =
+                () -> output.encodeBatch(transformer.transformBatch(batch, workspace.parser::getRowLine));
         ParseResult result = workspace.parser.parseChunk(
                 chunk,
                 batch,
                 workspace.getMaxRowCount(mapping.getSchema().columns().size()),
                 addSegments);
         addSegments.run();
-        return new EncodedChunk(transformer.mergeResult(result), segments, transformer.getUnselectedRowCount());
+        return new EncodedChunk(
+                transformer.mergeResult(result), output.getSegments(), transformer.getUnselectedRowCount());
     }
 
     /// Encodes the next rows of `rowGroup`.
@@ -67,22 +67,20 @@ public final class RowEncoder {
         ColumnBatch batch = workspace.getBatch(getPlan());
         RowTransformer transformer = mapping.createTransformer();
         ParseResult result = rowGroup.readBatch(batch);
-        List<EncodedSegment> segments = encodeRows(transformer.transformBatch(batch, rowGroup::getRowLine), workspace);
-        return new EncodedChunk(transformer.mergeResult(result), segments, transformer.getUnselectedRowCount());
+        var output = new ChunkOutput(mapping.getSchema(), workspace);
+        output.encodeBatch(transformer.transformBatch(batch, rowGroup::getRowLine));
+        return new EncodedChunk(
+                transformer.mergeResult(result), output.getSegments(), transformer.getUnselectedRowCount());
     }
 
     EncodedChunk encodeFrames(List<ByteBuffer> frames, TaskWorkspace workspace) {
         ColumnBatch batch = workspace.getBatch(getPlan());
         var reader = new BatchFrameReader(getPlan(), frames);
-        List<EncodedSegment> segments = new ArrayList<>();
+        var output = new ChunkOutput(mapping.getSchema(), workspace);
         while (reader.hasRemaining()) {
             reader.readBatch(batch, workspace.getMaxRowCount(batch.getVectors().size()));
-            segments.addAll(encodeRows(batch, workspace));
+            output.encodeBatch(batch);
         }
-        return new EncodedChunk(reader.getResult(), segments, 0);
-    }
-
-    private List<EncodedSegment> encodeRows(ColumnBatch batch, TaskWorkspace workspace) {
-        return batch.getRowCount() == 0 ? List.of() : workspace.encoder.encodeBatch(mapping.getSchema(), batch);
+        return new EncodedChunk(reader.getResult(), output.getSegments(), 0);
     }
 }

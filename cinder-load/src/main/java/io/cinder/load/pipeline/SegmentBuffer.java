@@ -7,12 +7,9 @@ import io.cinder.load.admission.LoadAdmission;
 import io.cinder.load.admission.LoadMemory;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /// Collects a pipeline's segments into writes, and accounts for them until they are written. It belongs to the
 /// event loop.
@@ -25,8 +22,6 @@ final class SegmentBuffer {
 
     /// Below this mean, the fixed cost of a segment on three replicas exceeds that of merging its rows once.
     private static final int MIN_UNMERGED_ROW_COUNT = 256;
-
-    private record Bucket(long partitionKey, int index) {}
 
     private final PipelineContext context;
     private final TableSchema schema;
@@ -77,7 +72,7 @@ final class SegmentBuffer {
     void addSegments(List<EncodedSegment> newSegments) {
         long sizeBytes = 0;
         for (EncodedSegment segment : newSegments) {
-            sizeBytes += SEGMENT_OVERHEAD_BYTES + segment.bytes().remaining();
+            sizeBytes += getMemoryBytes(segment);
             bufferedRowCount += segment.rowCount();
         }
         segments.addAll(newSegments);
@@ -95,7 +90,7 @@ final class SegmentBuffer {
         List<EncodedSegment> flushed = segments;
         long sizeBytes = bufferedBytes;
         CompletableFuture<List<EncodedSegment>> prepared = !isLast && hasTinySegments()
-                ? context.tasks().submitTask(ticket.isBacklog(), workspace -> mergeSegments(flushed, workspace))
+                ? context.tasks().submitTask(ticket.isBacklog(), workspace -> workspace.mergeByTablet(schema, flushed))
                 : CompletableFuture.completedFuture(flushed);
         clearBuffer();
         // While memory is free, a large write counts as one chunk, so that it does not stop other flows.
@@ -132,19 +127,7 @@ final class SegmentBuffer {
         return bufferedRowCount < (long) MIN_UNMERGED_ROW_COUNT * segments.size();
     }
 
-    private List<EncodedSegment> mergeSegments(List<EncodedSegment> inputs, TaskWorkspace workspace) {
-        Map<Bucket, List<EncodedSegment>> inputsByBucket = inputs.stream()
-                .collect(Collectors.groupingBy(
-                        segment -> new Bucket(segment.partitionKey(), segment.bucketIndex()),
-                        LinkedHashMap::new,
-                        Collectors.toList()));
-        List<EncodedSegment> merged = new ArrayList<>();
-        inputsByBucket.forEach((bucket, group) -> merged.add(new EncodedSegment(
-                bucket.partitionKey(),
-                bucket.index(),
-                group.stream().mapToInt(EncodedSegment::rowCount).sum(),
-                workspace.mergeSegments(
-                        schema, group.stream().map(EncodedSegment::bytes).toList()))));
-        return merged;
+    static long getMemoryBytes(EncodedSegment segment) {
+        return SEGMENT_OVERHEAD_BYTES + (long) segment.bytes().remaining();
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.load.pipeline;
 
+import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
@@ -20,6 +21,7 @@ final class TaskQueue {
 
     private final Scheduler scheduler;
     private final WorkspacePool workspaces;
+    private final MemoryPool pool;
     private final MemoryReservation reservation;
     private final long workspaceBytes;
     private final long maxRunningCount;
@@ -31,7 +33,8 @@ final class TaskQueue {
     TaskQueue(Environment environment, PipelineConfig config) {
         scheduler = environment.scheduler();
         workspaces = new WorkspacePool(environment, config.chunkBytes());
-        reservation = environment.memory().getPool(MemoryShare.LOAD).openReservation("workspaces");
+        pool = environment.memory().getPool(MemoryShare.LOAD);
+        reservation = pool.openReservation("workspaces");
         workspaceBytes = (long) WORKSPACE_CHUNK_COUNT * config.chunkBytes();
         maxRunningCount = Math.clamp(
                 config.memoryBudgetBytes() / 2 / workspaceBytes,
@@ -45,7 +48,9 @@ final class TaskQueue {
             addRunningTasks(isBacklog, 1);
             Futures.addCallback(
                     workspaces
-                            .submitTask(isBacklog ? WorkClass.BACKLOG : WorkClass.LOAD, task)
+                            .submitTask(
+                                    isBacklog ? WorkClass.BACKLOG : WorkClass.LOAD,
+                                    workspace -> runTask(task, workspace))
                             .whenComplete((_, _) -> {
                                 addRunningTasks(isBacklog, -1);
                                 startTasks();
@@ -56,6 +61,13 @@ final class TaskQueue {
         });
         startTasks();
         return result;
+    }
+
+    private <T> T runTask(Function<TaskWorkspace, T> task, TaskWorkspace workspace) {
+        try (MemoryReservation output = pool.openReservation("the segments of a chunk")) {
+            workspace.setOutputMemory(output);
+            return task.apply(workspace);
+        }
     }
 
     private void startTasks() {

@@ -1,18 +1,23 @@
 package io.cinder.load.pipeline;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Multimaps;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.segment.SegmentMerger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// The scratch memory of one task, reused across loads and tables. One thread uses it at a time.
 ///
@@ -26,6 +31,8 @@ public final class TaskWorkspace {
     /// this is encoded in several batches.
     private static final int MIN_BYTES_PER_VALUE = 6;
 
+    private record Bucket(long partitionKey, int index) {}
+
     public final ChunkParser parser = new ChunkParser();
     public final BatchEncoder encoder = new BatchEncoder();
 
@@ -35,6 +42,7 @@ public final class TaskWorkspace {
     private List<Column> batchColumns = List.of();
     private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
     private boolean hasUnknownState;
+    private @Nullable MemoryReservation outputMemory;
 
     public TaskWorkspace(int chunkBytes) {
         this.chunkBytes = chunkBytes;
@@ -47,6 +55,41 @@ public final class TaskWorkspace {
     /// Merges load segments of one tablet into one.
     public ByteBuffer mergeSegments(TableSchema schema, List<ByteBuffer> segments) {
         return merger.get().mergeInMemory(schema, segments);
+    }
+
+    /// Returns one segment for each tablet of `segments`.
+    List<EncodedSegment> mergeByTablet(TableSchema schema, List<EncodedSegment> segments) {
+        List<EncodedSegment> merged = new ArrayList<>();
+        Multimaps.index(segments, segment -> new Bucket(segment.partitionKey(), segment.bucketIndex()))
+                .asMap()
+                .forEach((bucket, group) -> {
+                    ByteBuffer bytes = mergeSegments(
+                            schema, group.stream().map(EncodedSegment::bytes).toList());
+                    // A merge allocates by the size of its inputs, which for tiny segments is mostly overhead.
+                    if (bytes.arrayOffset() + bytes.limit() < bytes.array().length / 4 * 3) {
+                        bytes = ByteBuffer.allocate(bytes.remaining())
+                                .put(bytes)
+                                .flip();
+                    }
+                    merged.add(new EncodedSegment(
+                            bucket.partitionKey(),
+                            bucket.index(),
+                            group.stream().mapToInt(EncodedSegment::rowCount).sum(),
+                            bytes));
+                });
+        return merged;
+    }
+
+    /// Sets the reservation of the current task for [#reserveOutput].
+    void setOutputMemory(MemoryReservation reservation) {
+        outputMemory = reservation;
+    }
+
+    /// Charges the task's segments beyond the size of a chunk, which its input covers. Throws if memory is exhausted.
+    void reserveOutput(long sizeBytes) {
+        if (outputMemory != null && sizeBytes > chunkBytes) {
+            outputMemory.setSizeBytes(sizeBytes - chunkBytes);
+        }
     }
 
     /// For a task that catches an exception, which may have interrupted the parser or the encoder.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
@@ -21,6 +23,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -260,6 +263,30 @@ class LoadPipelineTest {
 
         assertThat(measurePeakMemory()).isBetween(8L << 20, 64L << 20);
         loads.forEach(load -> load.assertLoadsAllRows(100));
+    }
+
+    @Test
+    void boundsSegmentsOfShortRowsForWideTableWithManyPartitions() {
+        pipelines = new PipelineFactory(
+                process.getEnvironment(), PipelineConfig.forMachine(512 << 20, 8), new PrometheusRegistry());
+        List<Column> columns = new ArrayList<>(table.schema().columns());
+        IntStream.range(3, 102).forEach(index -> columns.add(new Column(index, "c" + index, DataType.BIGINT, true)));
+        table = new TableDefinition(
+                table.name(),
+                new TableSchema(
+                        1, columns, List.of(0), List.of(0), 1, table.schema().partitioning()),
+                3,
+                Map.of());
+        String rows = IntStream.range(0, 100_000)
+                .mapToObj(id -> id + "," + LocalDate.ofEpochDay(id % 1_500) + "\n")
+                .collect(Collectors.joining());
+        var load = new Load(
+                rows.getBytes(UTF_8), Map.of("columns", "id," + columns.get(1).name()), 0);
+
+        assertThat(measurePeakMemory()).isLessThan(48L << 20);
+        load.assertLoadsAllRows(100_000);
+        // Without merges, nearly every row would be a segment.
+        assertThat(load.segments).hasSizeLessThan(10_000);
     }
 
     private long measurePeakMemory() {

@@ -1,0 +1,57 @@
+package io.cinder.load.pipeline;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.segment.EncodedSegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Collects the segments of one chunk's batches. One thread uses it.
+///
+/// A segment takes some bytes for each column, however few its rows. So short rows for a wide table with many
+/// partitions
+/// give far more output than input, unless the segments of each tablet are merged as they accumulate.
+final class ChunkOutput {
+    private final TableSchema schema;
+    private final TaskWorkspace workspace;
+    private List<EncodedSegment> segments = new ArrayList<>();
+    private long sizeBytes;
+    private long lastBatchBytes;
+    private long mergedBytes;
+
+    ChunkOutput(TableSchema schema, TaskWorkspace workspace) {
+        this.schema = schema;
+        this.workspace = workspace;
+    }
+
+    /// Throws if there is no memory for the segments, whose size it estimates by those of the previous batch.
+    void encodeBatch(ColumnBatch batch) {
+        if (batch.getRowCount() == 0) {
+            return;
+        }
+        workspace.reserveOutput(sizeBytes + lastBatchBytes);
+        List<EncodedSegment> added = workspace.encoder.encodeBatch(schema, batch);
+        segments.addAll(added);
+        lastBatchBytes = sumSizeBytes(added);
+        sizeBytes += lastBatchBytes;
+        // Doubling keeps the work linear if merges do not shrink the output.
+        if (sizeBytes > 2 * Math.max(mergedBytes, workspace.getChunkBytes())) {
+            workspace.reserveOutput(2 * sizeBytes);
+            segments = workspace.mergeByTablet(schema, segments);
+            mergedBytes = sumSizeBytes(segments);
+            sizeBytes = mergedBytes;
+        }
+    }
+
+    List<EncodedSegment> getSegments() {
+        return segments;
+    }
+
+    private static long sumSizeBytes(List<EncodedSegment> segments) {
+        long sizeBytes = 0;
+        for (EncodedSegment segment : segments) {
+            sizeBytes += SegmentBuffer.getMemoryBytes(segment);
+        }
+        return sizeBytes;
+    }
+}
