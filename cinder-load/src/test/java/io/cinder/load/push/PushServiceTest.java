@@ -80,6 +80,8 @@ class PushServiceTest {
     @AfterEach
     void checkThatNothingRemainsOpen() {
         simulation.runUntil(coordinator.openTransactions::isEmpty);
+        // A prepare holds its segments until it is answered or times out.
+        simulation.runFor(CONFIG.transaction().quorumTimeout().multipliedBy(2));
         loaders.forEach(loader -> loader.node().environment().memory().checkNoLeaks());
     }
 
