@@ -103,6 +103,7 @@ groups:
       - alert: CinderDiskFailing
         expr: >-
           increase(cinder_storage_disk_failures_total[15m]) > 0
+          or cinder_storage_disk_online == 0
           or increase(cinder_storage_corrupt_rowsets_total[15m]) > 0
           or increase(cinder_raft_disk_failures_total[15m]) > 0
         labels:
