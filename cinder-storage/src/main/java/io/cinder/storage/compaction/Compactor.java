@@ -111,6 +111,8 @@ public final class Compactor {
     /// Allows or prevents new merges. They need the schemas, which a node has only after reading its assignments.
     public void setEnabled(boolean enabled) {
         this.enabled = enabled;
+        // Recovery has changed every replica.
+        candidates.values().removeIf(this::isSettled);
     }
 
     public int getRunningCount() {
