@@ -18,6 +18,11 @@ public interface DiskFile extends Closeable {
     /// Writes all of `source`. Until [#sync], power loss may keep any part of it.
     void writeFully(long position, ByteBuffer source) throws IOException;
 
+    /// Like [#writeFully], for a large range that nothing else writes near and that is unlikely to be read soon.
+    default void writeUncached(long position, ByteBuffer source) throws IOException {
+        writeFully(position, source);
+    }
+
     /// Makes the contents and the size durable.
     void sync() throws IOException;
 

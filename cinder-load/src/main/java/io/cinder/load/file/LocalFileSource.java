@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.system.DirectIo;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -87,7 +88,7 @@ final class LocalFileSource implements FileSource {
     public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
         Path path = resolveLinks(parsePath(file.uri()), file.uri());
         try {
-            DirectFileReader.readFully(path, position, target);
+            DirectIo.readFully(path, position, target);
         } catch (EOFException _) {
             throw new FileChangedException(file);
         }

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TabletChooserTest {
-    private static final int NODE_COUNT = 24;
+    private static final int CLUSTER_SIZE = 24;
 
     private final PartitionDescriptor partition = createPartition(0);
 
@@ -27,7 +27,7 @@ class TabletChooserTest {
                 chooseTablets(LongStream.range(0, 24_000).map(id -> 2 * id), _ -> true);
 
         assertThat(choices.elementSet())
-                .hasSize(NODE_COUNT)
+                .hasSize(CLUSTER_SIZE)
                 .allMatch(tablet -> Math.abs(choices.count(tablet) - 1_000) < 150);
     }
 
@@ -48,7 +48,7 @@ class TabletChooserTest {
 
     @Test
     void usesThreeNodesForThirtyPartitions() {
-        var chooser = new TabletChooser(new TransactionId(7), NODE_COUNT, _ -> true);
+        var chooser = new TabletChooser(new TransactionId(7), CLUSTER_SIZE, _ -> true);
 
         assertThat(IntStream.range(0, 30)
                         .mapToObj(index -> chooser.chooseTablet(createPartition(index)))
@@ -59,7 +59,8 @@ class TabletChooserTest {
 
     private Multiset<TabletDescriptor> chooseTablets(LongStream transactionIds, Predicate<NodeId> isHealthy) {
         return HashMultiset.create(transactionIds
-                .mapToObj(id -> new TabletChooser(new TransactionId(id), NODE_COUNT, isHealthy).chooseTablet(partition))
+                .mapToObj(
+                        id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy).chooseTablet(partition))
                 .toList());
     }
 
@@ -71,7 +72,7 @@ class TabletChooserTest {
                         .mapToObj(bucket -> new TabletDescriptor(
                                 new TabletId(1024L * index + bucket),
                                 IntStream.range(0, 3)
-                                        .mapToObj(replica -> new NodeId((index + bucket + replica) % NODE_COUNT))
+                                        .mapToObj(replica -> new NodeId((index + bucket + replica) % CLUSTER_SIZE))
                                         .toList(),
                                 List.of()))
                         .toList());

@@ -194,6 +194,19 @@ public final class DataFile {
         }
         int length = source.remaining();
         directory.handles.accessFile(this, file -> file.writeFully(offset, source));
+        recordWrite(offset, length);
+    }
+
+    /// Appends `source` durably, past the page cache. The caller must be the file's only writer.
+    void appendUncached(ByteBuffer source) throws IOException {
+        long offset = getSizeBytes();
+        int length = source.remaining();
+        directory.handles.accessFile(this, file -> file.writeUncached(offset, source));
+        recordWrite(offset, length);
+        sync();
+    }
+
+    private void recordWrite(long offset, int length) {
         long previousSizeBytes = sizeBytes.getAndAccumulate(offset + length, Math::max);
         directory.getFileTable().addFileBytes(Math.max(0, offset + length - previousSizeBytes));
         lastWriteNanos = directory.scheduler.getNanoTime();

@@ -28,17 +28,23 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     /// Appends `bytes` to the current segment.
     @Override
     public void write(ByteBuffer bytes) throws IOException {
-        long requiredBytes = (long) buffer.position() + bytes.remaining();
-        if (dedicatedFile != null || requiredBytes > maxSharedSegmentBytes) {
-            DataFile file = dedicatedFile != null ? dedicatedFile : moveToDedicatedFile();
-            file.writeRange(file.getSizeBytes(), bytes);
-            return;
-        }
+        long requiredBytes = Math.min((long) buffer.position() + bytes.remaining(), maxSharedSegmentBytes);
         if (requiredBytes > buffer.capacity()) {
             // The margin holds the footer, which would otherwise copy the segment again.
             int capacity = (int) Math.min(
                     Math.max(2L * buffer.capacity(), requiredBytes + requiredBytes / 16), maxSharedSegmentBytes);
             buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+        }
+        // Only full buffers go to a dedicated file before the segment ends, which aligns them for direct I/O.
+        while (bytes.remaining() > buffer.remaining()) {
+            int length = buffer.remaining();
+            buffer.put(bytes.slice(bytes.position(), length));
+            bytes.position(bytes.position() + length);
+            if (dedicatedFile == null) {
+                dedicatedFile = directory.createFile(FileKind.SEGMENTS, lease);
+            }
+            dedicatedFile.appendUncached(buffer.flip());
+            buffer.clear();
         }
         buffer.put(bytes);
     }
@@ -48,8 +54,8 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
         if (dedicatedFile != null) {
             DataFile file = dedicatedFile;
             dedicatedFile = null;
-            // Syncing a large file here keeps checkpoints short.
-            file.sync();
+            file.appendUncached(buffer.flip());
+            buffer.clear();
             return new StoredSegment(file, 0, file.getSizeBytes());
         }
         StoredSegment segment = appendToSharedFile(buffer.flip());
@@ -90,12 +96,5 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
         StoredSegment segment = sharedFileAppender.allocateSegment(bytes.remaining(), lease);
         segment.getFile().writeRange(segment.getFileOffset(), bytes);
         return segment;
-    }
-
-    private DataFile moveToDedicatedFile() throws IOException {
-        dedicatedFile = directory.createFile(FileKind.SEGMENTS, lease);
-        dedicatedFile.writeRange(0, buffer.flip());
-        buffer.clear();
-        return dedicatedFile;
     }
 }

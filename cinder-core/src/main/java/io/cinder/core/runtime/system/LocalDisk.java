@@ -52,12 +52,12 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public DiskFile createFile(String path) throws IOException {
-        return new LocalFile(path, FileChannel.open(resolvePath(path), CREATE_NEW, READ, WRITE));
+        return new LocalFile(resolvePath(path), FileChannel.open(resolvePath(path), CREATE_NEW, READ, WRITE));
     }
 
     @Override
     public DiskFile openFile(String path) throws IOException {
-        return new LocalFile(path, FileChannel.open(resolvePath(path), READ, WRITE));
+        return new LocalFile(resolvePath(path), FileChannel.open(resolvePath(path), READ, WRITE));
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 
 /// An open file of a [LocalDisk]. Thread-safe.
 final class LocalFile implements DiskFile {
@@ -12,10 +13,10 @@ final class LocalFile implements DiskFile {
     /// limit bounds that memory, and keeps the copy in the processor's cache.
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
-    private final String path;
+    private final Path path;
     private final FileChannel channel;
 
-    LocalFile(String path, FileChannel channel) {
+    LocalFile(Path path, FileChannel channel) {
         this.path = path;
         this.channel = channel;
     }
@@ -39,6 +40,13 @@ final class LocalFile implements DiskFile {
             int byteCount = channel.write(sliceTransfer(source), endPosition - source.remaining());
             source.position(source.position() + byteCount);
         }
+    }
+
+    @Override
+    public void writeUncached(long position, ByteBuffer source) throws IOException {
+        long endPosition = position + source.remaining();
+        DirectIo.tryWriteBlocks(path, position, source);
+        writeFully(endPosition - source.remaining(), source);
     }
 
     @Override

@@ -1,8 +1,9 @@
-package io.cinder.load.file;
+package io.cinder.core.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.core.runtime.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class DirectFileReaderTest {
+class DirectIoTest {
     private final byte[] contents = new byte[1_200_001];
     private Path path;
 
@@ -29,15 +30,27 @@ class DirectFileReaderTest {
     void readsRangeAtAnyAlignment(int position, int length) throws IOException {
         ByteBuffer target = ByteBuffer.allocate(3 + length).position(3);
 
-        DirectFileReader.readFully(path, position, target);
+        DirectIo.readFully(path, position, target);
 
         assertThat(target.flip().position(3)).isEqualTo(ByteBuffer.wrap(contents, position, length));
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 1", "0, 1200001", "4096, 524288", "7, 1100000"})
+    void appendsUncachedRangeAtAnyAlignment(int position, int length, @TempDir Path directory) throws IOException {
+        try (LocalDisk disk = LocalDisk.open(directory);
+                DiskFile file = disk.createFile("output")) {
+            file.writeFully(0, ByteBuffer.wrap(contents, 0, position));
+            file.writeUncached(position, ByteBuffer.wrap(contents, position, length));
+
+            assertThat(file.readAllBytes()).isEqualTo(ByteBuffer.wrap(contents, 0, position + length));
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, 1200002", "1200001, 1", "2000000, 1"})
     void failsForRangeBeyondEndOfFile(int position, int length) {
-        assertThatThrownBy(() -> DirectFileReader.readFully(path, position, ByteBuffer.allocate(length)))
+        assertThatThrownBy(() -> DirectIo.readFully(path, position, ByteBuffer.allocate(length)))
                 .isInstanceOf(EOFException.class);
     }
 }

@@ -1,5 +1,6 @@
-package io.cinder.load.file;
+package io.cinder.core.runtime.system;
 
+import com.google.common.collect.Sets;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -7,14 +8,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Set;
 
-/// Reads local input files with direct I/O, where their file system supports it.
+/// Reads and writes past the page cache, where the file system supports that.
 ///
-/// Input is read once. In the page cache it would evict the segments that queries read, and the kernel's readahead
-/// would fill the device queue ahead of the fsyncs of pushes.
-final class DirectFileReader {
-    /// The position, length and address of a direct read are multiples of the block size, which is usually this.
+/// Input files and merged segments would otherwise evict the chunks that queries read, and cost a new page for each
+/// block. The kernel's readahead would also fill the device queue ahead of the fsyncs of pushes.
+public final class DirectIo {
+    /// The position, length and address of a direct transfer are multiples of the block size, which is usually this.
     private static final int BLOCK_BYTES = 4096;
 
     /// Takes a solid-state disk under a millisecond, and stays in the processor's cache until it is copied.
@@ -22,16 +24,33 @@ final class DirectFileReader {
 
     private static final Set<OpenOption> DIRECT_OPTIONS = findDirectOptions();
 
-    private DirectFileReader() {}
+    private DirectIo() {}
 
     /// Fills `target` with the bytes from `position` on, or throws `EOFException`.
-    static void readFully(Path path, long position, ByteBuffer target) throws IOException {
+    public static void readFully(Path path, long position, ByteBuffer target) throws IOException {
         long endPosition = position + target.remaining();
         try {
             readBlocks(path, endPosition, target, DIRECT_OPTIONS);
         } catch (IOException | UnsupportedOperationException _) {
             // A file system without direct I/O, or with larger blocks, refuses it. Any other failure recurs here.
             readBlocks(path, endPosition, target, Set.of());
+        }
+    }
+
+    /// Writes as many whole blocks of `source` as direct I/O accepts, and leaves the other bytes remaining.
+    static void tryWriteBlocks(Path path, long position, ByteBuffer source) {
+        long endPosition = position + source.remaining();
+        try (FileChannel channel =
+                        FileChannel.open(path, Sets.union(DIRECT_OPTIONS, Set.of(StandardOpenOption.WRITE)));
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer blocks = arena.allocate(MAX_TRANSFER_BYTES, BLOCK_BYTES).asByteBuffer();
+            while (source.remaining() >= BLOCK_BYTES) {
+                int length = Math.min(source.remaining() / BLOCK_BYTES * BLOCK_BYTES, MAX_TRANSFER_BYTES);
+                blocks.clear().put(0, source, source.position(), length).limit(length);
+                source.position(source.position() + channel.write(blocks, endPosition - source.remaining()));
+            }
+        } catch (IOException | UnsupportedOperationException refusal) {
+            // Any failure other than a refusal of direct I/O recurs in the caller's ordinary write.
         }
     }
 
