@@ -43,6 +43,9 @@ public final class BenchCommand extends BaseCommand {
     @Option(names = "--keep-data", description = "Keep the benchmark's database on an existing cluster.")
     boolean keepData;
 
+    @Option(names = "--tablet-per-bucket", description = "Create the tables with shared_tablets = false.")
+    boolean hasTabletPerBucket;
+
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
@@ -67,7 +70,7 @@ public final class BenchCommand extends BaseCommand {
                         .toList())
                 .orElse(coordinatorUrls);
         try (var monitor = new ClusterMonitor(config, coordinators);
-                var database = new SalesDatabase(config)) {
+                var database = new SalesDatabase(config, !hasTabletPerBucket)) {
             SalesTable table = database.createTable("sales", options.getShape(), options.seed);
             var context = new BenchContext(
                     options, database, table, monitor, localCluster, createReport(monitor), getErrorOutput());

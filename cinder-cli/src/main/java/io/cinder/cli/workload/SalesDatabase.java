@@ -15,12 +15,18 @@ public final class SalesDatabase implements AutoCloseable {
 
     private final String name = "sales_" + Long.toHexString(new Random().nextLong());
     private final ClientConfig config;
+    private final boolean hasSharedTablets;
     private final CinderClient client;
     private final List<RawHttpClient> nodes;
     private final List<String> wrongAnswers = new ArrayList<>();
     private int wrongAnswerCount;
 
     public SalesDatabase(ClientConfig config) {
+        this(config, /* hasSharedTablets= */ true);
+    }
+
+    public SalesDatabase(ClientConfig config, boolean hasSharedTablets) {
+        this.hasSharedTablets = hasSharedTablets;
         this.config = config;
         nodes = config.nodeUrls().stream()
                 .map(url -> new RawHttpClient(url, config))
@@ -32,13 +38,14 @@ public final class SalesDatabase implements AutoCloseable {
     public SalesTable createTable(String tableName, SalesTable.Shape shape, long seed) {
         client.executeQuery(name, """
                 CREATE TABLE IF NOT EXISTS %s (%s) DUPLICATE KEY (store_id, sku, sold_at) %s
-                DISTRIBUTED BY HASH (receipt_id) BUCKETS %d PROPERTIES ("replication_num" = "%d")
+                DISTRIBUTED BY HASH (receipt_id) BUCKETS %d PROPERTIES ("replication_num" = "%d"%s)
                 """.formatted(
                         tableName,
                         SalesColumn.formatDefinitions(),
                         shape.dayCount() == 0 ? "" : "PARTITION BY date_trunc('day', sale_date)",
                         shape.bucketCount(),
-                        getReplicaCount()));
+                        getReplicaCount(),
+                        hasSharedTablets ? "" : ", 'shared_tablets' = 'false'"));
         return new SalesTable(this, tableName, shape, seed);
     }
 
