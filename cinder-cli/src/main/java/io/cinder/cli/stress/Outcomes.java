@@ -68,7 +68,7 @@ final class Outcomes {
             return "OK";
         }
         return response.status() == RawResponse.NO_STATUS
-                ? "no response"
+                ? response.body().contains("Timeout") ? "timeout" : "closed"
                 : response.parseJson()
                         .path("ErrorCode")
                         .asText(response.parseJson().at("/error/code").asText("HTTP " + response.status()));

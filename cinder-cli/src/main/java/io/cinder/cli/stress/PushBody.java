@@ -8,11 +8,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /// CSV rows, which many pushes may share.
-record PushBody(ByteBuffer bytes, int rowCount, @Nullable String compression) {
+record PushBody(ByteBuffer bytes, int rowCount, Map<String, String> headers) {
     static final String COLUMN_NAMES = "id,day,name";
 
     private static final LocalDate FIRST_DAY = LocalDate.of(2022, 1, 1);
@@ -33,7 +34,14 @@ record PushBody(ByteBuffer bytes, int rowCount, @Nullable String compression) {
                     .append('\n');
         }
         byte[] bytes = text.toString().getBytes(UTF_8);
-        return new PushBody(ByteBuffer.allocateDirect(bytes.length).put(bytes).flip(), rowCount, null);
+        return new PushBody(
+                ByteBuffer.allocateDirect(bytes.length).put(bytes).flip(), rowCount, Map.of("columns", COLUMN_NAMES));
+    }
+
+    PushBody withHeader(String name, String value) {
+        Map<String, String> extended = new HashMap<>(headers);
+        extended.put(name, value);
+        return new PushBody(bytes, rowCount, extended);
     }
 
     /// Returns equal rows of 1 KB, which take few bytes but the largest blocks of their format.
@@ -46,6 +54,6 @@ record PushBody(ByteBuffer bytes, int rowCount, @Nullable String compression) {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
-        return new PushBody(ByteBuffer.wrap(compressed.toByteArray()), rowCount, compression);
+        return new PushBody(ByteBuffer.wrap(compressed.toByteArray()), rowCount, Map.of("compress_type", compression));
     }
 }

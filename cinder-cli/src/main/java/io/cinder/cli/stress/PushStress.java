@@ -3,6 +3,8 @@ package io.cinder.cli.stress;
 import static io.cinder.cli.stress.StressClient.runConcurrently;
 
 import com.github.luben.zstd.ZstdOutputStream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 
@@ -27,6 +29,16 @@ record PushStress(StressClient client) {
         runConcurrently(128, _ -> client.pushBody(StressTable.BULK, lz4));
         runConcurrently(200, _ -> client.pushBody(StressTable.BULK, bzip2));
         runConcurrently(32, _ -> client.pushBody(StressTable.BULK, zstd));
+    }
+
+    /// Each expression is within the limit for computed strings, but all together need 500 MB.
+    void pushExpandingTransforms() {
+        String assignments = IntStream.range(0, StressTable.EXTRA_COLUMN_COUNT)
+                .mapToObj(", extra_%d = LPAD(name, 5000, 'x')"::formatted)
+                .collect(Collectors.joining());
+        PushBody body = PushBody.generateRows(client.random(), 50_000, 1)
+                .withHeader("columns", PushBody.COLUMN_NAMES + assignments);
+        runConcurrently(16, _ -> client.pushBody(StressTable.PADDED, body));
     }
 
     /// Writes about 500,000 segments, and then reads all their footers.

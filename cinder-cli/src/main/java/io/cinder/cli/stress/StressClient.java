@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntConsumer;
@@ -38,10 +39,9 @@ record StressClient(String name, LocalCluster cluster, LocalProcess node, Splitt
     /// Retries as a gateway does, and returns the last response.
     RawResponse pushBody(StressTable table, PushBody body) {
         RawRequest request = RawRequest.ofPush(
-                        StressTable.DATABASE, table.getName(), UUID.randomUUID().toString(), body.bytes())
-                .withHeader("columns", PushBody.COLUMN_NAMES);
-        if (body.compression() != null) {
-            request = request.withHeader("compress_type", body.compression());
+                StressTable.DATABASE, table.getName(), UUID.randomUUID().toString(), body.bytes());
+        for (Map.Entry<String, String> header : body.headers().entrySet()) {
+            request = request.withHeader(header.getKey(), header.getValue());
         }
         List<RawResponse> responses = new ArrayList<>(List.of(sendRequest(request)));
         while (responses.getLast().allowsRetry() && responses.size() < MAX_PUSH_ATTEMPT_COUNT && node.isRunning()) {

@@ -5,6 +5,7 @@ enum StressKind {
     SPARSE_PUSH,
     LARGE_PUSHES,
     COMPRESSED_PUSHES,
+    EXPANDING_TRANSFORMS,
     MANY_SEGMENTS,
     LOOPING_JOINS,
     EXPANDING_QUERIES,
@@ -21,6 +22,7 @@ enum StressKind {
             case SPARSE_PUSH -> new PushStress(client).pushSparseRows();
             case LARGE_PUSHES -> new PushStress(client).pushLargeBodies();
             case COMPRESSED_PUSHES -> new PushStress(client).pushCompressedBodies();
+            case EXPANDING_TRANSFORMS -> new PushStress(client).pushExpandingTransforms();
             case MANY_SEGMENTS -> new PushStress(client).pushManySegments();
             case LOOPING_JOINS -> new StatementStress(client).repeatJoins();
             case EXPANDING_QUERIES -> new StatementStress(client).sendExpandingQueries();

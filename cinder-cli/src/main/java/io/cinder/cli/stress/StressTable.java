@@ -12,22 +12,23 @@ enum StressTable {
     JOINED,
     BULK,
     WIDE,
+    PADDED,
     PARTITIONED;
 
     static final String DATABASE = "stress";
 
-    private static final int WIDE_EXTRA_COLUMN_COUNT = 99;
+    static final int EXTRA_COLUMN_COUNT = 99;
 
     String getName() {
         return name().toLowerCase(Locale.ROOT);
     }
 
     String formatCreateStatement(int replicaCount) {
-        String extraColumns = IntStream.range(0, this == WIDE ? WIDE_EXTRA_COLUMN_COUNT : 0)
-                .mapToObj(", extra_%d BIGINT"::formatted)
+        String extraColumns = IntStream.range(0, this == WIDE || this == PADDED ? EXTRA_COLUMN_COUNT : 0)
+                .mapToObj(index -> ", extra_%d %s".formatted(index, this == WIDE ? "BIGINT" : "STRING"))
                 .collect(Collectors.joining());
         String layout = switch (this) {
-            case LIVE, JOINED, BULK -> "DISTRIBUTED BY HASH (id) BUCKETS 8";
+            case LIVE, JOINED, BULK, PADDED -> "DISTRIBUTED BY HASH (id) BUCKETS 8";
             case WIDE -> "PARTITION BY date_trunc('day', day) DISTRIBUTED BY HASH (id) BUCKETS 32";
             case PARTITIONED -> "PARTITION BY date_trunc('day', day) DISTRIBUTED BY HASH (id) BUCKETS 4";
         };

@@ -1,5 +1,7 @@
 package io.cinder.load.routine;
 
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryShare;
 import java.time.Duration;
 
 /// The settings of a node's routine load tasks.
@@ -23,8 +25,9 @@ public record RoutineLoadConfig(
                 Duration.ofSeconds(1),
                 // The largest chunk of a push, so that a batch delays a push no more than another push does.
                 4 << 20,
-                // Eight tasks at full size, if their reservations then take under half of the memory budget.
-                (int) Math.min(32 << 20, heapBytes / 64),
+                // Eight tasks at full size. Two batches of three copies each then take at most half of the memory of
+                // loads.
+                (int) Math.min(32 << 20, new MemoryPolicy(heapBytes).getGuaranteedBytes(MemoryShare.LOAD) / 12),
                 // Outlasts an election and the pacing of loads under compaction debt.
                 Duration.ofMinutes(1));
     }

@@ -17,6 +17,7 @@ import io.cinder.format.value.ValueCaster;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.StringLimit;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
 import java.math.BigDecimal;
@@ -55,6 +56,7 @@ public final class RowTransformer {
 
     /// The remaining rows of the current batch, with all columns so far.
     private ColumnBatch rows = new ColumnBatch(List.of(), 0);
+    private StringLimit stringLimit = new StringLimit();
     private IntToLongFunction lineOfRow = _ -> 0;
 
     RowTransformer(
@@ -71,6 +73,7 @@ public final class RowTransformer {
     /// Returns the table rows for `parsedRows`, with which they may share memory.
     public ColumnBatch transformBatch(ColumnBatch parsedRows, IntToLongFunction lineOfParsedRow) {
         rows = parsedRows;
+        stringLimit = new StringLimit();
         lineOfRow = lineOfParsedRow;
         for (Column column : plan.extraColumns()) {
             ColumnVector vector = ColumnVector.create(column.type(), rows.getRowCount());
@@ -190,10 +193,12 @@ public final class RowTransformer {
 
     /// Evaluates `expression` for the rows that remain after those for which it fails are rejected.
     private ColumnVector evaluateExpression(Expression expression, @Nullable String columnName) {
-        Evaluator evaluator = Evaluator.compileExpression(expression);
+        Evaluator evaluator = Evaluator.compileExpression(expression, stringLimit::reserveBytes);
         try {
             return evaluator.evaluateBatch(rows);
         } catch (CinderException _) {
+            // No single row is at fault for this.
+            stringLimit.checkNotExceeded();
             ColumnBatch allRows = rows;
             rejectRows(row -> evaluateRow(evaluator, allRows, row), columnName, _ -> null);
             return evaluator.evaluateBatch(rows);

@@ -3,15 +3,19 @@ package io.cinder.server.memory;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /// Bounds the memory of all HTTP and MySQL connections of a process. Thread-safe.
 ///
-/// When it is full, it closes connections that wait for their clients, so those cannot lock others out. Victims come
-/// from the idle or the incomplete ones, whichever hold more, and the one that has waited longest goes first.
+/// When it is full, it closes connections that wait for their clients, so those cannot lock others out. They are
+/// grouped by
+/// state and size, and the group that holds most loses its oldest member. A flood thus mostly evicts itself.
 public final class ConnectionBudget {
     /// The engine, and its buffers for one record in each direction.
     public static final int TLS_BYTES = 48 << 10;
@@ -25,14 +29,15 @@ public final class ConnectionBudget {
         ACTIVE
     }
 
+    private record Group(State state, long powerOfTwoBytes) {}
+
     private static final class EvictionQueue {
         final SequencedSet<Lease> leases = new LinkedHashSet<>();
         long sizeBytes;
     }
 
     private final MemoryPool pool;
-    private final EvictionQueue incomplete = new EvictionQueue();
-    private final EvictionQueue idle = new EvictionQueue();
+    private final Map<Group, EvictionQueue> queues = new LinkedHashMap<>();
 
     public ConnectionBudget(MemoryPool pool) {
         this.pool = pool;
@@ -67,8 +72,9 @@ public final class ConnectionBudget {
             boolean fits;
             synchronized (ConnectionBudget.this) {
                 while (!isClosed && !reservation.tryAddBytes(newSizeBytes - sizeBytes)) {
-                    EvictionQueue largest = incomplete.sizeBytes >= idle.sizeBytes ? incomplete : idle;
-                    Lease victim = largest.leases.stream()
+                    Lease victim = queues.values().stream()
+                            .sorted(Comparator.comparingLong(group -> -group.sizeBytes))
+                            .flatMap(group -> group.leases.stream().limit(2))
                             .filter(lease -> !lease.equals(this))
                             .findFirst()
                             .orElse(this);
@@ -96,11 +102,10 @@ public final class ConnectionBudget {
 
         /// Further bytes do not move a lease within its queue, so a client gains nothing by sending them slowly.
         private void recordState(State state, long newSizeBytes) {
-            EvictionQueue newQueue = switch (state) {
-                case INCOMPLETE -> incomplete;
-                case IDLE -> idle;
-                case ACTIVE -> null;
-            };
+            EvictionQueue newQueue = state == State.ACTIVE
+                    ? null
+                    : queues.computeIfAbsent(
+                            new Group(state, Long.highestOneBit(newSizeBytes)), _ -> new EvictionQueue());
             if (queue != null) {
                 queue.sizeBytes -= sizeBytes;
                 if (!queue.equals(newQueue)) {

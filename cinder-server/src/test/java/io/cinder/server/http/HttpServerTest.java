@@ -19,6 +19,7 @@ import io.cinder.server.security.LoginLimiter;
 import io.cinder.server.security.PasswordHash;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.LeakPresenceDetector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,15 +28,18 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +63,7 @@ class HttpServerTest {
     private final MemoryBudget memory = new MemoryBudget(new MemoryPolicy(512 << 20));
     private final ClientMemory clientMemory = ClientMemory.createIn(memory);
     private final Router router = new Router();
+    private final List<Upload> startedUploads = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Upload> uploads = new LinkedBlockingQueue<>();
 
     @AutoClose
@@ -116,8 +121,24 @@ class HttpServerTest {
         router.addStreamingRoute(HttpMethod.PUT, "/upload", exchange -> {
             var upload = new Upload(exchange);
             uploads.add(upload);
+            startedUploads.add(upload);
             exchange.readBody(upload);
         });
+    }
+
+    /// Every connection must release its reservation and its buffers, however it ended.
+    @AfterEach
+    @Timeout(60)
+    void checkNoLeaks() throws InterruptedException {
+        startedUploads.forEach(upload -> upload.exchange.abortResponse());
+        while (!memory.describeReservations().isEmpty()) {
+            Thread.sleep(10);
+        }
+        server.close();
+        // The build sets this property.
+        if (System.getProperty("io.netty.customResourceLeakDetector") != null) {
+            LeakPresenceDetector.check();
+        }
     }
 
     @Test
@@ -213,10 +234,6 @@ class HttpServerTest {
             idle.getOutputStream().write(("GET /health HTTP/1.1\r\n" + CLOSE + "\r\n").getBytes(UTF_8));
             assertThat(new String(idle.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("ready", "ready");
             assertThat(upload.readToEnd()).isEqualTo("complete 2");
-            upload.exchange.sendJson(200, "done");
-        }
-        while (!memory.describeReservations().isEmpty()) {
-            Thread.sleep(10);
         }
     }
 

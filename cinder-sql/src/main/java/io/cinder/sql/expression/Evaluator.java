@@ -16,7 +16,7 @@ public interface Evaluator {
 
     /// The strings that the result computes for one batch may use a sixteenth of the heap.
     static Evaluator compileExpression(Expression expression) {
-        return new ExpressionCompiler(StringMeter.createStandalone()).compileRoot(expression);
+        return compileExpression(expression, new StringLimit()::reserveBytes);
     }
 
     /// @param reserveBytes gets each increase of the memory for strings before it is allocated, and may throw

@@ -1,9 +1,5 @@
 package io.cinder.sql.expression;
 
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.memory.MemoryPolicy;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 /// Measures the strings that one expression computes for a batch, and reserves memory for their peak. Not thread-safe.
 
@@ -20,13 +16,6 @@ final class StringMeter {
 
     StringMeter(LongConsumer reserveBytes) {
         this.reserveBytes = reserveBytes;
-    }
-
-    /// Returns a meter for loads and constants, which have no query's budget.
-    static StringMeter createStandalone() {
-        long maxSizeBytes = Math.min(1 << 30, MemoryPolicy.JVM.heapBytes() / 16);
-        var totalBytes = new AtomicLong();
-        return new StringMeter(sizeBytes -> checkSize(totalBytes.addAndGet(sizeBytes), maxSizeBytes));
     }
 
     void reserveConstant(long sizeBytes) {
@@ -48,18 +37,9 @@ final class StringMeter {
         long missingBytes = COPY_COUNT * (storedBytes + sizeBytes) - reservedBytes;
         if (missingBytes > 0) {
             long addedBytes = Math.max(missingBytes, MIN_RESERVATION_BYTES);
-            checkSize(reservedBytes + addedBytes, Integer.MAX_VALUE);
+            StringLimit.checkSize(reservedBytes + addedBytes, Integer.MAX_VALUE);
             reserveBytes.accept(addedBytes);
             reservedBytes += addedBytes;
-        }
-    }
-
-    private static void checkSize(long sizeBytes, long maxSizeBytes) {
-        if (sizeBytes > maxSizeBytes) {
-            throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "The strings that an expression computes for one batch need more than maxSizeBytes="
-                            + maxSizeBytes);
         }
     }
 }

@@ -39,6 +39,21 @@ class WorkloadCommandsTest {
     }
 
     @Test
+    void smallNodeSurvivesMixedRequestsAndReleasesTheirMemory() {
+        CommandOutput output = CommandOutput.runCinder(
+                "stress",
+                "--nodes=1",
+                "--coordinators=1",
+                "--kinds=stalled_headers,expanding_queries,expanding_transforms,large_statements,mysql_statements",
+                "--rounds=1",
+                "--concurrency=5",
+                "--seed=1",
+                QUICK_COMPILER);
+
+        assertThat(output.text()).contains("PASSED", "LIMIT_EXCEEDED");
+    }
+
+    @Test
     void benchmarkEndsWithOneLineOfJson() {
         CommandOutput output = CommandOutput.runCinder(
                 "bench",
