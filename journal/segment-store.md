@@ -1,0 +1,73 @@
+# A segment store for several large disks
+
+## Problem
+
+A node reaches 10 TB in about two months, on several disks. Release 0.1.0 had one data directory, visited every file on the
+event loop twice a second, never evicted a footer, and restarted its scrub with the process. Files were kept alive by
+paired calls in a dozen classes, so none of this could be changed locally.
+
+## What belongs to a disk
+
+| Option | Outcome |
+|---|---|
+| One engine per disk; a replica has one disk | Rejected on paper. A disk that returns after a transient failure may hold the last copy of old versions while another has the new ones, so replicas must be able to span disks anyway. |
+| One checkpoint for the node | Rejected on paper. Its disk would cost every replica. |
+| A rowset has one disk, and each disk its own log and checkpoint | Chosen. |
+
+A failed disk then needs no new recovery path: its rowsets are masked like corrupt ones, and repair replaces them. Three
+rules had to be added:
+
+- Inputs stay in their checkpoint until a result on another disk is durable. Otherwise a power loss keeps neither.
+- A new cluster epoch discards versions only on the disks that are still in the old one.
+- A disk fails only while another works, and time is counted in probes. Otherwise a stalled machine fails all of them.
+
+`SeveralDisksTest` fails if any one of them is removed.
+
+## Placement
+
+Rendezvous hashing (efb77ac) needs no state, which suits a prepare that precedes its tablet's assignment. It assumed many
+tablets. On a real node with three disks, one table put 0, 3.3 and 6.1 MB on them. Weighted round-robin (5cad399) remembers
+its recent choices instead, and gives equal disks equal counts.
+
+## Measurements
+
+One node with a 512 MB heap, 4,000 replicas and 120,000 files of 71.6 MB (8.6 TB). The files were links to one real
+segment, listed in a generated checkpoint. CPU is thread time in percent of a core, from single runs on a saturated
+machine, within a minute of the start. Heap is the live size after a full collection.
+
+| Measure | 0.1.0 | Now |
+|---|---|---|
+| Event loop, idle | 4.5% | 0.71% (0.63% without data) |
+| Event loop, 2 pushes a second | 4.4% | 1.6% |
+| Heap per TB, without footers | 3.9 MB | 3.9 MB, or 290 bytes per segment |
+| Footers | 126 MB per TB (an earlier measurement), never evicted | At most 8% of the heap |
+| Scrub | 12 MB/s | 37 MB/s, so 2.7 days; 0.9% of a core, from the page cache |
+
+With 70 pushes over 1,825 partitions on three such nodes, `COUNT(*)` over 240,900 segments was exact. The footer cache
+then held 34 MB, and the heap 143 MB. Version tables are not cached by the store.
+
+On three nodes with three disks each and 9 MB of data:
+
+| Fault | Reported | Repaired |
+|---|---|---|
+| The data files of one disk are deleted | 3.7 s (checked every 10 s) | 5.8 s |
+| The directory of one disk is replaced by a file, during pushes | 10.6 s | 11.9 s; no push failed |
+
+An empty, idle node uses 2.3% of a core after 30 s, 1.2% after 2 minutes and 0.74% after 4. That misses the target of 0.5%.
+The last figure is 0.29% for the event loop, 0.18% for G1's refinement thread and 0.13% for the compiler.
+
+## What failed
+
+- Looking for deleted files first cost 3.8% of a core in a worker, nearly what the event loop had saved. Not sorting the
+  names left 1.5%. An idle node skips the listing, because the directory's modification time is unchanged.
+- Measuring free space only every 5 s while idle let a file load start on a disk that something else had just filled. It
+  would have saved 0.04%.
+- Removing the publish subscriber's five idle wake-ups a second gained nothing measurable: 0.64% against 0.63%.
+- The compactor kept every recovered replica as a candidate. Dropping the settled ones took the event loop from 1.8% to 0.71%.
+- A first draft gave a file load a new index when its staging disk failed. A missing piece means a bucket without rows, so
+  that would have lost rows silently. The index now outlives the file.
+
+## Limits
+
+Scans read all disks from one pool, so a disk that hangs can block them until it is failed and the pool is replaced.
+Existing replicas do not move to an added disk. A checkpoint is still encoded whole, in a worker.
