@@ -102,7 +102,9 @@ record ClusterSettings(
                 new RepairConfig(
                         Duration.ofMillis(random.nextInt(200, 1500)),
                         random.nextInt(512, 16 << 10),
-                        random.nextInt(2, 16)),
+                        random.nextInt(2, 16),
+                        /* sendBytesPerSecond= */ 4L * logFileBytes,
+                        /* receiveBytesPerSecond= */ 16_000L * activeSegmentCount),
                 StorageConfig.DEFAULT.heartbeatInterval(),
                 /* checkpointInterval= */ Duration.ofMillis(random.nextInt(400, 3000)),
                 /* pendingCheckInterval= */ Duration.ofMillis(random.nextInt(500, 3000)),

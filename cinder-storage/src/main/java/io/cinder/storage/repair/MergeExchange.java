@@ -113,7 +113,7 @@ public final class MergeExchange implements MergeListener {
         runningCount++;
         CompletableFuture<Long> imported = requestRowsets(announcement)
                 .thenCompose(response ->
-                        new RowsetImporter(replicas, peers, replica, response, WorkClass.BACKGROUND).importRowsets());
+                        new RowsetImporter(replicas, peers, replica, response, WorkClass.COPY).importRowsets());
         Futures.addCallback(imported, context.environment().scheduler(), _ -> finishFetch(), failure -> {
             finishFetch();
             LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());
