@@ -90,7 +90,7 @@ public final class ClusterMonitor implements AutoCloseable {
         processes.forEach(RawHttpClient::close);
     }
 
-    private JsonNode fetchStatus() {
+    JsonNode fetchStatus() {
         return fetchPath(nodes.getFirst(), "/api/cluster").parseJson();
     }
 

@@ -22,6 +22,7 @@ enum Scenario {
     SOAK(8, 64_000, 32, 1_800),
     MANY_REPLICAS(4, 1_000_000, 32, 20),
     ROLLING_RESTART(8, 64_000, 32, 10),
+    NODE_LOSS(8, 1_000_000, 256, 20),
     RACK_LOSS(8, 64_000, 32, 10),
     REPLACE_NODE(8, 64_000, 32, 10),
     DAY(8, 2_500_000, 32, 1_200);
@@ -57,6 +58,7 @@ enum Scenario {
             case SOAK -> new SoakScenario(context).run();
             case MANY_REPLICAS -> new ManyReplicasScenario(context).run();
             case ROLLING_RESTART -> new MaintenanceScenario(context).runRollingRestart();
+            case NODE_LOSS -> new NodeLossScenario(context).run();
             case RACK_LOSS -> new MaintenanceScenario(context).runRackLoss();
             case REPLACE_NODE -> new MaintenanceScenario(context).runNodeReplacement();
             case DAY -> new DayScenario(context).run();
