@@ -73,7 +73,7 @@ record ClusterState(
         var labels = new LabelTable(store, handlers, catalog);
         var transactions = new OpenTransactions(store);
         var history = new TransactionHistory(store, handlers, transactions, labels);
-        var allocator = new PartitionAllocator(nodes, tablets, feed);
+        var allocator = new PartitionAllocator(store, nodes, tablets, feed);
         var reaper = new TransactionReaper(nodes, transactions);
         var conflicts = new TwoPhaseConflicts(transactions, tablets);
         var tabletRemover = new TabletRemover(handlers, tablets, feed);

@@ -12,10 +12,12 @@ import io.cinder.coordinator.machine.LogTimeRecorder;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LivenessMonitor;
+import io.cinder.coordinator.placement.UsageTracker;
 import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
-import io.cinder.coordinator.replication.DeadReplicaReplacer;
+import io.cinder.coordinator.replication.MovePlan;
 import io.cinder.coordinator.replication.MoveSupervisor;
+import io.cinder.coordinator.replication.NodeEvacuator;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.store.KeyValueStore;
@@ -55,6 +57,7 @@ final class LeaderTerm {
     private final CommandBatcher batcher;
     private final ReservationService reservations;
     private final HeartbeatTracker heartbeats;
+    private final UsageTracker usage;
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
     private final TaskAssigner routineTasks;
@@ -77,6 +80,7 @@ final class LeaderTerm {
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
         this.heartbeats = new HeartbeatTracker(state.nodes());
+        this.usage = new UsageTracker(state.tablets());
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
@@ -84,6 +88,8 @@ final class LeaderTerm {
     }
 
     void startTasks() {
+        state.tablets().addHolderListener(usage);
+        var moves = new MovePlan(state.nodes(), state.tablets(), usage, config.maxIncomingReplicasPerNode());
         var preparedParts = new PreparedPartRepairer(
                 environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions());
         List<LeaderTask> tasks = List.of(
@@ -97,17 +103,17 @@ final class LeaderTerm {
                 new PartitionExpirer(
                         environment, state.catalog(), state.fileLoads()::isLoadingTable, state.conflicts()),
                 new BindingReleaser(state.bindingRecords(), state.tablets(), heartbeats),
-                new DeadReplicaReplacer(
-                        state.nodes(),
-                        state.tablets(),
-                        config.replacementGracePeriod(),
-                        config.maxIncomingReplicasPerNode()),
+                new NodeEvacuator(
+                        state.nodes(), state.tablets(), heartbeats, usage, moves, config.replacementGracePeriod()),
                 new Rebalancer(
                         state.nodes(),
                         state.catalog(),
                         state.tablets(),
-                        config.nodeTimeout(),
-                        config.maxIncomingReplicasPerNode()),
+                        heartbeats,
+                        usage,
+                        moves,
+                        config.nodeTimeout()),
+                moves,
                 new MoveSupervisor(
                         state.nodes(), state.tablets(), heartbeats, preparedParts, config.tabletRemovalDelay()),
                 routineTasks::runPass,
@@ -121,6 +127,7 @@ final class LeaderTerm {
 
     void stopTasks() {
         ended = true;
+        state.tablets().removeHolderListener(usage);
         fileLoadScheduler.stop();
     }
 
@@ -135,10 +142,17 @@ final class LeaderTerm {
     Heartbeat.Response recordHeartbeat(Heartbeat heartbeat, @Nullable Address relay) {
         boolean needsAllGaps = heartbeats.recordHeartbeat(heartbeat, batcher.getLogTimeMillis());
         isolationMonitor.recordHeartbeat(relay);
+        if (heartbeat.sizes() != null) {
+            usage.recordSizes(heartbeat.sizes(), batcher.getLogTimeMillis());
+        }
         return new Heartbeat.Response(
                 needsAllGaps,
                 Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()),
-                state.processor().getLeaderHistory().getNewestPosition());
+                state.processor().getLeaderHistory().getNewestPosition(),
+                heartbeats
+                        .findReport(heartbeat.incarnation().nodeId())
+                        .orElseThrow()
+                        .needsAllSizes());
     }
 
     List<GetClusterStatus.NodeStatus> describeNodes() {

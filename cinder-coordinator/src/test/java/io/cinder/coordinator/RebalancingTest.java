@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,15 +47,6 @@ class RebalancingTest {
         long layoutVersion = cluster.readTable(table).layoutVersion();
         cluster.advanceSeconds(700);
         assertThat(cluster.readTable(table).layoutVersion()).isEqualTo(layoutVersion);
-    }
-
-    @Test
-    void partitionsWithOneTabletAreSpreadOverall() {
-        TableDescriptor narrowTable = cluster.createTable("narrow", 1);
-        IntStream.range(0, 20).forEach(day -> cluster.commitLoad(narrowTable, null, TimeUnit.DAYS.toMicros(day)));
-        addNode();
-        cluster.advanceSeconds(90);
-        assertThat(getReplicaCounts()).hasSize(5).containsOnly(36);
     }
 
     @Test

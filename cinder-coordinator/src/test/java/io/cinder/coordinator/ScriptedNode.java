@@ -27,6 +27,8 @@ final class ScriptedNode {
     RegisterNode registration;
     ClusterIdentity cluster;
     boolean silent;
+    Heartbeat.SizeReport sizeReport = Heartbeat.SizeReport.EMPTY;
+    long capacityBytes = 1L << 40;
     int supportedFeatureLevel = FeatureLevel.SUPPORTED;
     long maxReportedIndex = Long.MAX_VALUE;
     long maxDurableIndex = Long.MAX_VALUE;
@@ -85,10 +87,11 @@ final class ScriptedNode {
                 logIndex,
                 Math.min(logIndex, maxDurableIndex),
                 1,
-                1L << 39,
-                1L << 40,
+                capacityBytes / 2,
+                capacityBytes,
                 new Heartbeat.GapReport(baseSequenceNumber, changed, List.of()),
-                supportedFeatureLevel);
+                supportedFeatureLevel,
+                sizeReport);
     }
 
     private void sendHeartbeats() {

@@ -71,6 +71,7 @@ final class FakeCoordinator {
     /// The event with log index `n` is element `n - 1`.
     private final List<PublishEvent> events = new ArrayList<>();
     private final NavigableMap<Long, PublishEvent.TransactionCommitted> retainedCommits = new TreeMap<>();
+    private final Map<NodeId, Sizes> sizes = new HashMap<>();
     private final Map<NodeId, Report> reports = new TreeMap<>();
     private final Set<TransactionId> openTransactions = new HashSet<>();
     private ClusterIdentity cluster = new ClusterIdentity(new UUID(0, 1), 0);
@@ -174,6 +175,17 @@ final class FakeCoordinator {
         return retainedCommits.size();
     }
 
+    long sumReportedSizes(int nodeIndex) {
+        return sizes.get(new NodeId(nodeIndex)).bytesByTablet().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /// Acts like a newly elected leader.
+    void discardReportedSizes() {
+        sizes.clear();
+    }
+
     Map<TabletId, Long> getReportedGaps(int nodeIndex) {
         return reports.get(new NodeId(nodeIndex)).gaps();
     }
@@ -227,7 +239,15 @@ final class FakeCoordinator {
                     .removeIf(entry -> entry.getValue().bindings().stream()
                             .allMatch(binding -> isDurableOnMajority(entry.getKey(), binding)));
         }
-        return new Heartbeat.Response(!applicable, incarnationsByNonce.size(), null);
+        NodeId nodeId = heartbeat.incarnation().nodeId();
+        Sizes known = sizes.computeIfAbsent(nodeId, _ -> new Sizes(heartbeat.sequenceNumber(), new HashMap<>()));
+        heartbeat.sizes().changed().forEach(size -> known.bytesByTablet().put(size.tabletId(), size.sizeBytes()));
+        long fullReport = heartbeat.sizes().fullReportSequenceNumber();
+        return new Heartbeat.Response(
+                !applicable,
+                incarnationsByNonce.size(),
+                null,
+                fullReport != 0 && fullReport < known.firstSequenceNumber());
     }
 
     private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {
@@ -282,6 +302,8 @@ final class FakeCoordinator {
                     POLL_CHECK_INTERVAL, () -> answerPoll(afterIndex, maxWait.minus(POLL_CHECK_INTERVAL), response));
         }
     }
+
+    private record Sizes(long firstSequenceNumber, Map<TabletId, Long> bytesByTablet) {}
 
     private record Report(long sequenceNumber, long durableIndex, Map<TabletId, Long> gaps) {}
 }

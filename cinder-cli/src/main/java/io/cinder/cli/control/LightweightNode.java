@@ -191,7 +191,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
                                 CAPACITY_BYTES,
                                 CAPACITY_BYTES,
                                 NO_GAPS,
-                                FeatureLevel.SUPPORTED),
+                                FeatureLevel.SUPPORTED,
+                                Heartbeat.SizeReport.EMPTY),
                         HEARTBEAT_INTERVAL);
         getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));
     }

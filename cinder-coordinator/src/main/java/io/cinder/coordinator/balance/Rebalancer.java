@@ -1,38 +1,53 @@
 package io.cinder.coordinator.balance;
 
+import io.cinder.coordinator.balance.UsageBalance.Resource;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletDirectory;
-import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.replication.MovePlan;
+import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.Stream;
 
-/// Visits the partitions in rounds, and starts the moves that [MovePlanner] finds in each.
+/// Runs the [SpreadPlanner] and then the [UsagePlanner], in rounds of bounded passes.
 ///
-/// A round starts when the nodes have changed, or when the previous round moved something. So a balanced cluster
-/// costs nothing between the periodic rounds, however many replicas it has.
+/// A round visits the partitions only after the nodes have changed, and the tablets of a node only if its usage is
+/// too high. So in a balanced cluster it costs one step per node, however many replicas there are.
 public final class Rebalancer implements LeaderTask {
-    /// Changes of free space start no round, so they are noticed by this one.
-    private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMinutes(10);
+    /// Usage changes slowly, and a node with an indivisible excess is examined in vain in each round.
+    private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMinutes(1);
 
-    /// A visit examines each tablet of the partition and ranks all nodes. This keeps a pass within a few milliseconds.
+    /// A step examines one tablet or one node. This keeps a pass within a few milliseconds.
     private static final int TARGET_STEPS_PER_PASS = 4_000;
+
+    private record Source(NodeId nodeId, Resource resource) {}
 
     private final NodeRegistry nodes;
     private final CatalogState catalog;
     private final TabletDirectory tablets;
+    private final HeartbeatTracker heartbeats;
+    private final UsageTracker usage;
+    private final MovePlan plan;
     private final Duration settlingPeriod;
-    private final int maxIncomingPerNode;
-    private final Deque<PartitionState> remainingPartitions = new ArrayDeque<>();
-    private long roundNodesVersion = -1;
+    private final Queue<PartitionState> remainingPartitions = new ArrayDeque<>();
+    private final List<Source> remainingSources = new ArrayList<>();
+    /// The partitions for the next round.
+    private final List<PartitionState> movingPartitions = new ArrayList<>();
+    private boolean visitsAllPartitions;
+    private long nodesVersion = -1;
     private long nextRoundMillis;
 
     /// @param settlingPeriod how long the nodes must be unchanged, so that nodes which are added together fill evenly
@@ -40,60 +55,96 @@ public final class Rebalancer implements LeaderTask {
             NodeRegistry nodes,
             CatalogState catalog,
             TabletDirectory tablets,
-            Duration settlingPeriod,
-            int maxIncomingPerNode) {
+            HeartbeatTracker heartbeats,
+            UsageTracker usage,
+            MovePlan plan,
+            Duration settlingPeriod) {
         this.nodes = nodes;
         this.catalog = catalog;
         this.tablets = tablets;
+        this.heartbeats = heartbeats;
+        this.usage = usage;
+        this.plan = plan;
         this.settlingPeriod = settlingPeriod;
-        this.maxIncomingPerNode = maxIncomingPerNode;
     }
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        if (roundNodesVersion != nodes.getVersion()) {
-            roundNodesVersion = nodes.getVersion();
+        if (nodesVersion != nodes.getVersion()) {
+            nodesVersion = nodes.getVersion();
+            visitsAllPartitions = true;
             remainingPartitions.clear();
+            remainingSources.clear();
             nextRoundMillis = logTimeMillis + settlingPeriod.toMillis();
         }
-        if (remainingPartitions.isEmpty()) {
-            if (logTimeMillis < nextRoundMillis) {
-                return List.of();
-            }
-            nextRoundMillis = logTimeMillis + IDLE_ROUND_INTERVAL.toMillis();
-            startRound();
+        if (!remainingPartitions.isEmpty() || !remainingSources.isEmpty()) {
+            createBalance().ifPresent(this::continueRound);
+        } else if (!plan.isEmpty()) {
+            nextRoundMillis = logTimeMillis + settlingPeriod.toMillis();
+        } else if (logTimeMillis >= nextRoundMillis) {
+            createBalance().ifPresent(balance -> {
+                nextRoundMillis = logTimeMillis + IDLE_ROUND_INTERVAL.toMillis();
+                startRound(balance);
+            });
         }
-        var planner = new MovePlanner(nodes, tablets, maxIncomingPerNode);
-        visitPartitions(planner);
-        if (!planner.getMoves().isEmpty()) {
-            nextRoundMillis = logTimeMillis;
-        }
-        return planner.getMoves();
+        return List.of();
     }
 
-    /// Decommissioning comes first, and then the newest partitions, which receive the loads.
-    private void startRound() {
-        Stream<PartitionState> leaving = nodes.getNodes().stream()
-                .filter(node -> !node.isActive())
-                .flatMap(node -> tablets.getNodeTablets(node.getId()).stream())
-                .map(TabletState::getPartition);
-        Stream<PartitionState> all = catalog.streamTables()
-                .flatMap(table -> table.copyPartitions().stream())
-                .sorted(Comparator.comparing(PartitionState::getId).reversed());
-        Stream.concat(leaving, all).distinct().forEach(remainingPartitions::add);
+    /// Returns nothing while sizes are unknown, or a node with replicas is dead: it may return or need a rebuild.
+    private Optional<UsageBalance> createBalance() {
+        boolean degraded = nodes.getNodes().stream()
+                .filter(node -> !node.isAlive())
+                .map(NodeRecord::getId)
+                .anyMatch(
+                        nodeId -> tablets.streamCurrentTablets(nodeId).findAny().isPresent());
+        List<NodeRecord> members = nodes.getNodes().stream()
+                .filter(node ->
+                        node.isAlive() && node.isActive() && node.space().isKnown())
+                .toList();
+        return degraded || members.isEmpty() || !heartbeats.hasAllSizes()
+                ? Optional.empty()
+                : Optional.of(new UsageBalance(members, usage, plan));
     }
 
-    private void visitPartitions(MovePlanner planner) {
-        List<PartitionState> unfinished = new ArrayList<>();
-        int nodeCount = nodes.getNodes().size();
+    /// The newest partitions come first, because they receive the loads and take their groups along.
+    private void startRound(UsageBalance balance) {
+        Stream<PartitionState> partitions = visitsAllPartitions
+                ? catalog.streamTables().flatMap(table -> table.copyPartitions().stream())
+                : movingPartitions.stream();
+        partitions
+                .sorted(Comparator.comparingLong(PartitionState::getKey).reversed())
+                .forEach(remainingPartitions::add);
+        movingPartitions.clear();
+        visitsAllPartitions = false;
+        for (Resource resource : Resource.values()) {
+            NodeRecord leastUsed = Collections.min(
+                    balance.getNodes(), Comparator.comparingDouble(node -> balance.getLevel(resource, node)));
+            balance.getNodes().stream()
+                    .filter(node -> balance.exceedsTolerance(resource, node, leastUsed))
+                    .forEach(node -> remainingSources.add(new Source(node.getId(), resource)));
+        }
+    }
+
+    private void continueRound(UsageBalance balance) {
         int stepCount = 0;
         while (stepCount < TARGET_STEPS_PER_PASS && !remainingPartitions.isEmpty()) {
             PartitionState partition = remainingPartitions.remove();
-            stepCount += partition.getTablets().size() + nodeCount;
-            if (!partition.isDropped() && !planner.planPartition(partition)) {
-                unfinished.add(partition);
+            stepCount += partition.getTablets().size() + balance.getNodes().size();
+            if (!partition.isDropped() && !new SpreadPlanner(tablets, plan, balance).planPartition(partition)) {
+                movingPartitions.add(partition);
             }
         }
-        remainingPartitions.addAll(unfinished);
+        while (stepCount < TARGET_STEPS_PER_PASS && !remainingSources.isEmpty()) {
+            // The most used node goes first, or another might give away what it then has to get back.
+            Source source = Collections.max(
+                    remainingSources,
+                    Comparator.comparingDouble(
+                            candidate -> balance.getLevel(candidate.resource(), nodes.getNode(candidate.nodeId()))));
+            stepCount += tablets.getNodeTablets(source.nodeId()).size()
+                    + balance.getNodes().size();
+            if (!new UsagePlanner(tablets, plan, balance).planMove(nodes.getNode(source.nodeId()), source.resource())) {
+                remainingSources.remove(source);
+            }
+        }
     }
 }

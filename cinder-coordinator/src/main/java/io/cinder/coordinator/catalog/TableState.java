@@ -5,6 +5,7 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
@@ -35,7 +36,7 @@ public final class TableState {
         }
     }
 
-    private final Map<Long, PartitionState> partitionsByKey = new TreeMap<>();
+    private final NavigableMap<Long, PartitionState> partitionsByKey = new TreeMap<>();
 
     /// The most recently changed partition is last, so a delta costs only as much as what changed.
     private final SequencedSet<PartitionState> partitionsByChange = new LinkedHashSet<>();
@@ -65,6 +66,14 @@ public final class TableState {
 
     public Optional<PartitionState> findPartition(long key) {
         return Optional.ofNullable(partitionsByKey.get(key));
+    }
+
+    public Optional<PartitionState> findPartitionBefore(long key) {
+        return Optional.ofNullable(partitionsByKey.lowerEntry(key)).map(Map.Entry::getValue);
+    }
+
+    public Optional<PartitionState> findPartitionAfter(long key) {
+        return Optional.ofNullable(partitionsByKey.higherEntry(key)).map(Map.Entry::getValue);
     }
 
     public int getPartitionCount() {

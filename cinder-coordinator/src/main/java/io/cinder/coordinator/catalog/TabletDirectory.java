@@ -25,15 +25,23 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// All partitions and tablets, with their placement indexed by node. Confined to the event loop.
 ///
 /// Every collection that it returns is ordered by ID, so a reloaded directory behaves like a replayed one.
 public final class TabletDirectory {
+    /// Observes moves and deletions, and changes no replicated state.
+    public interface HolderListener {
+        /// @param nodeIds the holders in any role from now on; none if the tablet is deleted
+        void beforeHoldersChange(TabletState tablet, List<NodeId> nodeIds);
+    }
+
     private final StateStore store;
     private final CatalogState catalog;
     private final TabletVersions versions;
     private final List<Consumer<PartitionState>> dropListeners = new ArrayList<>();
+    private final List<HolderListener> holderListeners = new ArrayList<>();
     private final StoredMap<PartitionState.Stored> storedPartitions;
     private final StoredMap<TabletPlacement> storedPlacements;
     private final StoredCounter partitionIds;
@@ -68,9 +76,24 @@ public final class TabletDirectory {
         return Collections.unmodifiableSet(tabletsByNode.get(nodeId));
     }
 
+    /// Returns the tablets of current partitions in whose majority the node counts.
+    public Stream<TabletState> streamCurrentTablets(NodeId nodeId) {
+        return tabletsByNode.get(nodeId).stream()
+                .filter(tablet -> !tablet.getPartition().isDropped()
+                        && tablet.getPlacement().getCurrentNodeIds().contains(nodeId));
+    }
+
     /// Adds a listener that runs within the command that drops or replaces a partition, and may change state.
     public void addDropListener(Consumer<PartitionState> listener) {
         dropListeners.add(listener);
+    }
+
+    public void addHolderListener(HolderListener listener) {
+        holderListeners.add(listener);
+    }
+
+    public void removeHolderListener(HolderListener listener) {
+        holderListeners.remove(listener);
     }
 
     public int getReplicaCount() {
@@ -124,6 +147,7 @@ public final class TabletDirectory {
     }
 
     public void updatePlacement(TabletState tablet, TabletPlacement placement) {
+        holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, placement.getHolderNodeIds()));
         unindexTablet(tablet);
         tablet.setPlacement(placement);
         indexTablet(tablet);
@@ -167,6 +191,7 @@ public final class TabletDirectory {
     /// Deletes every record of a dropped partition.
     public void deletePartition(PartitionState partition) {
         for (TabletState tablet : partition.getTablets()) {
+            holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, List.of()));
             unindexTablet(tablet);
             storedPlacements.deleteValue(tablet.getId().value());
         }

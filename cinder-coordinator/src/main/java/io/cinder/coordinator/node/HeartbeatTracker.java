@@ -50,6 +50,14 @@ public final class HeartbeatTracker {
         return report.isPresent() && report.get().holdsVersions(tabletId, version, logIndex);
     }
 
+    /// Returns whether every live node has reported the sizes of all its replicas.
+    public boolean hasAllSizes() {
+        return nodes.getNodes().stream()
+                .filter(NodeRecord::isAlive)
+                .allMatch(node ->
+                        findReport(node.getId()).filter(NodeReport::hasAllSizes).isPresent());
+    }
+
     /// Returns the highest log index that any node has reported as durable.
     public long getMaxDurableIndex() {
         return reports.values().stream()

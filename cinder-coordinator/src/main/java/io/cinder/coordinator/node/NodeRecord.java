@@ -25,6 +25,11 @@ public record NodeRecord(
         return descriptor.membership() == NodeMembership.REMOVED;
     }
 
+    /// Returns whether the node may get more replicas.
+    public boolean isUsable() {
+        return isAlive() && isActive() && !space.isAlmostFull();
+    }
+
     public boolean isAlive() {
         return descriptor.state() == NodeState.ALIVE;
     }

@@ -99,6 +99,10 @@ public final class NodeRegistry {
                 node.space()));
     }
 
+    public long countLiveNodes(List<NodeId> nodeIds) {
+        return nodeIds.stream().map(this::getNode).filter(NodeRecord::isAlive).count();
+    }
+
     public List<NodeIncarnation> getIncarnations(List<NodeId> nodeIds) {
         return nodeIds.stream()
                 .map(nodeId -> getNode(nodeId).descriptor().incarnation())

@@ -13,6 +13,7 @@ public final class NodeReport {
     public static final long MAX_HEARTBEAT_AGE_MILLIS = 1500;
 
     private final Map<TabletId, Long> contiguousVersionsWithGap = new HashMap<>();
+    private final long firstSequenceNumber;
     private Heartbeat heartbeat;
     private long receiveLogTimeMillis;
     private long resumeLogTimeMillis;
@@ -21,6 +22,7 @@ public final class NodeReport {
     private boolean gapsComplete;
 
     NodeReport(Heartbeat first, long logTimeMillis) {
+        firstSequenceNumber = first.sequenceNumber();
         heartbeat = first;
         receiveLogTimeMillis = logTimeMillis;
         mergeGaps(first.gaps());
@@ -41,6 +43,15 @@ public final class NodeReport {
 
     public Set<TabletId> getTabletIdsWithGap() {
         return Collections.unmodifiableSet(contiguousVersionsWithGap.keySet());
+    }
+
+    public boolean hasAllSizes() {
+        return heartbeat.sizes() != null && heartbeat.sizes().fullReportSequenceNumber() >= firstSequenceNumber;
+    }
+
+    /// Returns whether sizes are missing, and the node is not in the middle of a full report.
+    public boolean needsAllSizes() {
+        return !hasAllSizes() && heartbeat.sizes() != null && heartbeat.sizes().fullReportSequenceNumber() != 0;
     }
 
     boolean hasCompleteGaps() {

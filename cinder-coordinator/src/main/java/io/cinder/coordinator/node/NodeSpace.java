@@ -16,6 +16,10 @@ public record NodeSpace(long usableBytes, long capacityBytes) {
         return usableBytes < capacityBytes / 100 * FULL_PERCENT;
     }
 
+    public boolean hasRoomFor(long addedBytes) {
+        return !new NodeSpace(usableBytes - addedBytes, capacityBytes).isAlmostFull();
+    }
+
     /// Returns whether the change from `logged` is worth a log entry.
     boolean differsSignificantlyFrom(NodeSpace logged) {
         return isKnown() != logged.isKnown()

@@ -3,6 +3,7 @@ package io.cinder.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
+import com.google.common.hash.Hashing;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeSpace;
 import io.cinder.core.id.NodeId;
@@ -18,12 +19,14 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Chooses nodes for the replicas of one partition. It is deterministic, because commands use it.
 ///
 /// In order of precedence, it prefers a node that is alive, active and not full; that is in a rack with the fewest
 /// replicas of the tablet; that has the fewest replicas of this partition, because loads concentrate on the newest
-/// partition; and that has the fewest replicas overall. The last two counts are divided by a weight for free space.
+/// partition; and that has the fewest replicas overall. At feature level 1, both counts are divided by a weight for
+/// free space, and the nodes are used in the same order again and again, which forms few, disjoint replica sets.
 public final class ReplicaPlacer {
     /// The weight of a node with the mean free space. It is small, so that similar nodes have equal weights.
     private static final int MEAN_WEIGHT = 4;
@@ -41,39 +44,61 @@ public final class ReplicaPlacer {
         DEAD
     }
 
+    /// Uses the nodes in another order in each *round*, which gives every node one replica.
+    ///
+    /// @param fullRoundCount the rounds that reach all nodes, in which the overall counts are ignored
+    public record Scatter(long seed, int fullRoundCount) {
+        private long computeRank(NodeId nodeId, int round, int totalReplicaCount) {
+            long hash = Hashing.murmur3_32_fixed()
+                    .newHasher()
+                    .putLong(seed)
+                    .putInt(nodeId.value())
+                    .putInt(round)
+                    .hash()
+                    .padToLong();
+            return round < fullRoundCount ? hash : ((long) totalReplicaCount << Integer.SIZE) | hash;
+        }
+    }
+
     private record Candidate(
-            NodeId nodeId, String rack, Health health, int weight, int partitionReplicaCount, int totalReplicaCount)
+            NodeId nodeId,
+            String rack,
+            Health health,
+            int weight,
+            int partitionReplicaCount,
+            int totalReplicaCount,
+            long scatterRank)
             implements Comparable<Candidate> {
         @Override
         public int compareTo(Candidate other) {
             return ComparisonChain.start()
                     .compare(health, other.health)
                     .compare(partitionReplicaCount * other.weight, other.partitionReplicaCount * weight)
+                    .compare(scatterRank, other.scatterRank)
                     .compare((totalReplicaCount + 1) * other.weight, (other.totalReplicaCount + 1) * weight)
                     .compare(
                             nodeId.value() * FIBONACCI_HASH_MULTIPLIER,
                             other.nodeId.value() * FIBONACCI_HASH_MULTIPLIER)
                     .result();
         }
-
-        Candidate addReplicas(int count) {
-            return new Candidate(
-                    nodeId, rack, health, weight, partitionReplicaCount + count, totalReplicaCount + count);
-        }
     }
 
     /// A heap, because a partition uses few of the nodes, and the others need no order.
     private final Queue<Candidate> candidates = new PriorityQueue<>();
 
+    private final @Nullable Scatter scatter;
     private final Map<NodeId, String> racks = new HashMap<>();
     private final Set<String> usableRacks = new HashSet<>();
 
     /// @param partitionReplicaCounts the replicas of this partition that each node already has
     /// @param totalReplicaCounts all replicas that each node already has
+    /// @param scatter null at feature level 1
     public ReplicaPlacer(
             Collection<NodeRecord> nodes,
             ToIntFunction<NodeId> partitionReplicaCounts,
-            ToIntFunction<NodeId> totalReplicaCounts) {
+            ToIntFunction<NodeId> totalReplicaCounts,
+            @Nullable Scatter scatter) {
+        this.scatter = scatter;
         double meanUsableBytes = nodes.stream()
                 .map(NodeRecord::space)
                 .filter(NodeSpace::isKnown)
@@ -81,13 +106,16 @@ public final class ReplicaPlacer {
                 .average()
                 .orElse(0);
         for (NodeRecord node : nodes) {
+            int partitionCount = partitionReplicaCounts.applyAsInt(node.getId());
+            int totalCount = totalReplicaCounts.applyAsInt(node.getId());
             var candidate = new Candidate(
                     node.getId(),
                     node.descriptor().rack(),
                     getHealth(node),
-                    computeWeight(node.space(), meanUsableBytes),
-                    partitionReplicaCounts.applyAsInt(node.getId()),
-                    totalReplicaCounts.applyAsInt(node.getId()));
+                    scatter == null ? computeWeight(node.space(), meanUsableBytes) : MEAN_WEIGHT,
+                    partitionCount,
+                    totalCount,
+                    computeScatterRank(node.getId(), partitionCount, totalCount));
             candidates.add(candidate);
             racks.put(candidate.nodeId(), candidate.rack());
             if (candidate.health() == Health.USABLE) {
@@ -98,21 +126,23 @@ public final class ReplicaPlacer {
 
     /// Returns distinct nodes for a new tablet. Dead or full nodes are the last resort; they catch up later.
     public List<NodeId> placeTablet(int replicaCount) {
-        var nodeIds = new ArrayList<NodeId>(replicaCount);
+        return completeTablet(List.of(), replicaCount);
+    }
+
+    /// Like [#placeTablet], and starts with `firstNodeIds`.
+    List<NodeId> completeTablet(List<NodeId> firstNodeIds, int replicaCount) {
+        var nodeIds = new ArrayList<>(firstNodeIds);
         while (nodeIds.size() < replicaCount) {
             nodeIds.add(assignReplica(findBestCandidate(nodeIds).orElseThrow()));
         }
         return nodeIds;
     }
 
-    /// Returns a usable node for one more replica beside those on `remainingNodeIds`, if there is one.
-    public Optional<NodeId> placeReplacement(List<NodeId> remainingNodeIds) {
-        return findUsableCandidate(remainingNodeIds).map(this::assignReplica);
-    }
-
-    /// Returns the node that [#placeReplacement] would choose, without counting a replica for it.
+    /// Returns a usable node for one more replica beside those on `remainingNodeIds`, without counting that replica.
     public Optional<NodeId> findReplacement(List<NodeId> remainingNodeIds) {
-        return findUsableCandidate(remainingNodeIds).map(Candidate::nodeId);
+        return findBestCandidate(remainingNodeIds)
+                .filter(candidate -> candidate.health() == Health.USABLE)
+                .map(Candidate::nodeId);
     }
 
     public void recordMove(NodeId sourceNodeId, NodeId targetNodeId) {
@@ -125,10 +155,6 @@ public final class ReplicaPlacer {
                 .filter(candidate -> candidate.nodeId().equals(nodeId))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private Optional<Candidate> findUsableCandidate(List<NodeId> chosenNodeIds) {
-        return findBestCandidate(chosenNodeIds).filter(candidate -> candidate.health() == Health.USABLE);
     }
 
     private Optional<Candidate> findBestCandidate(List<NodeId> chosenNodeIds) {
@@ -166,7 +192,20 @@ public final class ReplicaPlacer {
 
     private void changeReplicaCount(Candidate candidate, int change) {
         candidates.remove(candidate);
-        candidates.add(candidate.addReplicas(change));
+        int partitionCount = candidate.partitionReplicaCount() + change;
+        int totalCount = candidate.totalReplicaCount() + change;
+        candidates.add(new Candidate(
+                candidate.nodeId(),
+                candidate.rack(),
+                candidate.health(),
+                candidate.weight(),
+                partitionCount,
+                totalCount,
+                computeScatterRank(candidate.nodeId(), partitionCount, totalCount)));
+    }
+
+    private long computeScatterRank(NodeId nodeId, int partitionCount, int totalCount) {
+        return scatter == null ? 0 : scatter.computeRank(nodeId, partitionCount, totalCount);
     }
 
     private static Health getHealth(NodeRecord node) {

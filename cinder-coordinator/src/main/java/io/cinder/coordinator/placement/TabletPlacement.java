@@ -54,6 +54,20 @@ public record TabletPlacement(
         return current.stream().map(Holder::nodeId).toList();
     }
 
+    /// Returns the current nodes as they will be after the running move.
+    public List<NodeId> getNextNodeIds() {
+        return incoming == null
+                ? getCurrentNodeIds()
+                : replaceNodeId(incoming.replacedNodeId(), incoming.holder().nodeId());
+    }
+
+    /// Returns the current nodes, with `targetId` instead of `sourceId`.
+    public List<NodeId> replaceNodeId(NodeId sourceId, NodeId targetId) {
+        return current.stream()
+                .map(holder -> holder.nodeId().equals(sourceId) ? targetId : holder.nodeId())
+                .toList();
+    }
+
     public List<NodeId> getIncomingNodeIds() {
         return incoming == null ? List.of() : List.of(incoming.holder().nodeId());
     }

@@ -15,7 +15,7 @@ import java.util.Optional;
 /// Takes each running replica move to its next step, whatever started it.
 public final class MoveSupervisor implements LeaderTask {
     /// Keeps one pass's commands within a few milliseconds.
-    private static final int TARGET_COMMANDS_PER_PASS = 512;
+    static final int TARGET_COMMANDS_PER_PASS = 512;
 
     private final NodeRegistry nodes;
     private final TabletDirectory tablets;

@@ -4,8 +4,9 @@ import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.coordinator.placement.ReplicaPlacer;
+import io.cinder.coordinator.placement.PartitionPlacer;
 import io.cinder.coordinator.publish.PublishFeed;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -14,7 +15,6 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -23,11 +23,13 @@ public final class PartitionAllocator {
     /// Twice the design target, and what a 1 GB heap holds with room to reload the state.
     private static final int MAX_REPLICA_COUNT = 2_000_000;
 
+    private final StateStore store;
     private final NodeRegistry nodes;
     private final TabletDirectory tablets;
     private final PublishFeed feed;
 
-    public PartitionAllocator(NodeRegistry nodes, TabletDirectory tablets, PublishFeed feed) {
+    public PartitionAllocator(StateStore store, NodeRegistry nodes, TabletDirectory tablets, PublishFeed feed) {
+        this.store = store;
         this.nodes = nodes;
         this.tablets = tablets;
         this.feed = feed;
@@ -62,8 +64,10 @@ public final class PartitionAllocator {
     }
 
     private PartitionState addPartition(TableState table, long key, boolean staged) {
-        PartitionState partition = tablets.addPartition(
-                table, key, placeTablets(table.getDescriptor().definition()), staged);
+        var placer = new PartitionPlacer(
+                nodes.getNodes(), nodeId -> tablets.getNodeTablets(nodeId).size());
+        PartitionState partition =
+                tablets.addPartition(table, key, placer.placeTablets(table, key, store.getFeatureLevel()), staged);
         var assignmentsByNode = new TreeMap<NodeId, List<ReplicaAssignment>>();
         for (TabletState tablet : partition.getTablets()) {
             for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {
@@ -75,20 +79,5 @@ public final class PartitionAllocator {
         assignmentsByNode.forEach((nodeId, assignments) ->
                 feed.addEvent(nodeId, new PublishEvent.ReplicasAssigned(table.getDescriptor(), assignments)));
         return partition;
-    }
-
-    private List<List<NodeId>> placeTablets(TableDefinition table) {
-        var placer = new ReplicaPlacer(
-                nodes.getNodes(),
-                _ -> 0,
-                nodeId -> tablets.getNodeTablets(nodeId).size());
-        var nodeIdsByBucket = new ArrayList<List<NodeId>>();
-        for (int bucketIndex = 0; bucketIndex < table.schema().bucketCount(); bucketIndex++) {
-            var nodeIds = new ArrayList<>(placer.placeTablet(table.replicaCount()));
-            // Spreads each replica number over the nodes too, for reads that are fixed to one number.
-            Collections.rotate(nodeIds, bucketIndex);
-            nodeIdsByBucket.add(nodeIds);
-        }
-        return nodeIdsByBucket;
     }
 }

@@ -3,6 +3,7 @@ package io.cinder.coordinator.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeSpace;
@@ -60,6 +61,32 @@ class ReplicaPlacerTest {
         assertThat(counts).doesNotContain(full, dead);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 12, 240})
+    void scatterGivesManyPeersAndLoadsEachWindowEvenly(int rackCount) {
+        for (int index = 0; index < 240; index++) {
+            addNode("rack-" + index * rackCount / 240, NodeState.ALIVE, 100 + 3 * index);
+        }
+
+        List<List<NodeId>> tablets = placeTablets(1920, new ReplicaPlacer.Scatter(1, 24));
+
+        for (List<List<NodeId>> window : Lists.partition(tablets, 240)) {
+            // The last nodes of a round may share a rack, and then exchange a replica with the next round.
+            assertThat(countReplicas(window).entrySet())
+                    .hasSize(240)
+                    .filteredOn(entry -> entry.getCount() != 3)
+                    .hasSizeLessThanOrEqualTo(8)
+                    .allMatch(entry -> Math.abs(entry.getCount() - 3) == 1);
+        }
+        for (NodeRecord node : nodes) {
+            assertThat(countReplicas(tablets.stream()
+                                    .filter(tablet -> tablet.contains(node.getId()))
+                                    .toList())
+                            .elementSet())
+                    .hasSizeGreaterThan(32);
+        }
+    }
+
     private NodeId addNode(String rack, NodeState state, long usableBytes) {
         var nodeId = new NodeId(nodes.size());
         var descriptor = new NodeDescriptor(
@@ -75,7 +102,11 @@ class ReplicaPlacerTest {
     }
 
     private List<List<NodeId>> placeTablets(int tabletCount) {
-        var placer = new ReplicaPlacer(nodes, _ -> 0, _ -> 0);
+        return placeTablets(tabletCount, null);
+    }
+
+    private List<List<NodeId>> placeTablets(int tabletCount, ReplicaPlacer.Scatter scatter) {
+        var placer = new ReplicaPlacer(nodes, _ -> 0, _ -> 0, scatter);
         return IntStream.range(0, tabletCount)
                 .mapToObj(_ -> placer.placeTablet(3))
                 .toList();

@@ -2,6 +2,7 @@ package io.cinder.core.schema;
 
 import java.time.DayOfWeek;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 
@@ -24,6 +25,20 @@ public enum PartitionUnit {
             case MONTH -> day.withDayOfMonth(1);
             case QUARTER -> day.with(IsoFields.DAY_OF_QUARTER, 1);
             case YEAR -> day.withDayOfYear(1);
+        };
+    }
+
+    /// Numbers the periods consecutively.
+    public long getPeriodNumber(LocalDateTime start) {
+        long day = start.toLocalDate().toEpochDay();
+        long month = start.getLong(ChronoField.PROLEPTIC_MONTH);
+        return switch (this) {
+            case HOUR -> 24 * day + start.getHour();
+            case DAY -> day;
+            case WEEK -> Math.floorDiv(day, 7);
+            case MONTH -> month;
+            case QUARTER -> Math.floorDiv(month, 3);
+            case YEAR -> start.getYear();
         };
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// @param sequenceNumber increases within an incarnation, so that a delayed heartbeat is ignored
 /// @param appliedIndex the node has applied the publish stream through this log index
 /// @param durableIndex every version published through this log index is durably bound, or within a reported gap
+/// @param sizes null from release 0.1.0
 @TypeId(131)
 public record Heartbeat(
         NodeIncarnation incarnation,
@@ -22,7 +23,8 @@ public record Heartbeat(
         long usableBytes,
         long capacityBytes,
         GapReport gaps,
-        int supportedFeatureLevel)
+        int supportedFeatureLevel,
+        @Nullable SizeReport sizes)
         implements LeaderRequest<Heartbeat.Response> {
     /// Changes to the set of replicas with gaps.
     ///
@@ -33,11 +35,23 @@ public record Heartbeat(
     /// @param contiguousVersion the replica durably holds every version from 1 to this one
     public record ReplicaGap(TabletId tabletId, long contiguousVersion) {}
 
+    /// The sizes that have changed since the last acknowledged heartbeat.
+    ///
+    /// @param fullReportSequenceNumber the heartbeats from this one on have covered every replica; or 0
+    public record SizeReport(long fullReportSequenceNumber, List<ReplicaSize> changed) {
+        /// The report of a node that stores no rows.
+        public static final SizeReport EMPTY = new SizeReport(Long.MAX_VALUE, List.of());
+    }
+
+    public record ReplicaSize(TabletId tabletId, long sizeBytes) {}
+
     /// @param needsAllGaps the leader could not apply the changes, as after an election
     /// @param metadataVersion the log index of the last change to the catalog or the nodes
     /// @param position the last entry that the leader has applied; null before feature level 2
+    /// @param needsAllSizes the last full report went to another leader
     public record Response(
             boolean needsAllGaps,
             long metadataVersion,
-            @Nullable CommittedPosition position) {}
+            @Nullable CommittedPosition position,
+            boolean needsAllSizes) {}
 }

@@ -9,6 +9,7 @@ import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.StorageStatistics;
 import io.cinder.storage.checkpoint.DurableState;
+import io.cinder.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Sends heartbeats with changes to the set of gaps, and refreshes the node's metadata cache when the leader reports
+/// Sends heartbeats with changes to gaps and sizes, and refreshes the node's metadata cache when the leader reports
 /// a change. It belongs to the event loop.
 public final class HeartbeatSender {
     private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
@@ -28,6 +29,7 @@ public final class HeartbeatSender {
     private final NodeContext context;
 
     private final Consumer<CinderException> onFenced;
+    private final SizeReporter sizes;
     private long sequenceNumber;
     /// The heartbeat whose gaps the leader is known to have, or 0.
     private long acknowledgedSequenceNumber;
@@ -37,10 +39,11 @@ public final class HeartbeatSender {
     private boolean refreshingMetadata;
 
     /// @param onFenced is called if a later incarnation of this node has registered
-    public HeartbeatSender(NodeContext context, Consumer<CinderException> onFenced) {
+    public HeartbeatSender(NodeContext context, ReplicaStore replicas, Consumer<CinderException> onFenced) {
         this.context = context;
 
         this.onFenced = onFenced;
+        this.sizes = new SizeReporter(replicas);
     }
 
     /// Sends a heartbeat, unless the previous one is unanswered.
@@ -58,7 +61,8 @@ public final class HeartbeatSender {
                 statistics.usableBytes(),
                 statistics.capacityBytes(),
                 createGapReport(durable.gaps()),
-                FeatureLevel.SUPPORTED);
+                FeatureLevel.SUPPORTED,
+                sizes.createReport(sequenceNumber));
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),
@@ -84,6 +88,9 @@ public final class HeartbeatSender {
         sending = false;
         acknowledgedSequenceNumber = response.needsAllGaps() ? 0 : sequenceNumber;
         acknowledgedGaps = reportedGaps;
+        if (response.needsAllSizes()) {
+            sizes.startFullReport();
+        }
         if (response.metadataVersion() != refreshedMetadataVersion && !refreshingMetadata) {
             refreshMetadata(response.metadataVersion());
         }
@@ -93,6 +100,7 @@ public final class HeartbeatSender {
         sending = false;
         // The leader may have applied the report, so no base for a further change is known.
         acknowledgedSequenceNumber = 0;
+        sizes.repeatLastReport();
         if (failure.getCode() == ErrorCode.STALE_INCARNATION) {
             onFenced.accept(failure);
         } else {

@@ -1,0 +1,90 @@
+package io.cinder.coordinator.placement;
+
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.membership.Heartbeat;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// The usage of each tablet and node, from the heartbeats of one leader term. Confined to the event loop.
+///
+/// A node's usage is the sum over its tablets, not a measurement of its own. So a move changes it at once and by a
+/// known amount, and no decision reacts to the delayed effect of an earlier one.
+public final class UsageTracker implements TabletDirectory.HolderListener {
+    /// Write rates are exponential means over this time, in which a burst or a node's restart hardly shows.
+    private static final Duration RATE_TIME_CONSTANT = Duration.ofMinutes(30);
+
+    private record Sample(Usage usage, long logTimeMillis) {
+        static final Sample NONE = new Sample(Usage.NONE, 0);
+    }
+
+    /// @param maxSizeBytes only growth beyond it counts, because replicas report the same rows at different times
+    private record TabletSample(Sample sample, long maxSizeBytes) {}
+
+    private final TabletDirectory tablets;
+    private final Map<TabletId, TabletSample> tabletSamples = new HashMap<>();
+    private final Map<NodeId, Sample> nodeSamples = new HashMap<>();
+    private long logTimeMillis;
+
+    public UsageTracker(TabletDirectory tablets) {
+        this.tablets = tablets;
+    }
+
+    public void recordSizes(Heartbeat.SizeReport report, long newLogTimeMillis) {
+        logTimeMillis = newLogTimeMillis;
+        for (Heartbeat.ReplicaSize size : report.changed()) {
+            tablets.findTablet(size.tabletId()).ifPresent(tablet -> recordSize(tablet, size.sizeBytes()));
+        }
+    }
+
+    public Usage getUsage(TabletState tablet) {
+        TabletSample known = tabletSamples.get(tablet.getId());
+        return known == null ? Usage.NONE : decayUsage(known.sample());
+    }
+
+    public Usage sumUsage(Collection<TabletState> group) {
+        return group.stream().map(this::getUsage).reduce(Usage.NONE, Usage::add);
+    }
+
+    /// Returns the usage of the node's replicas in any role.
+    public Usage getNodeUsage(NodeId nodeId) {
+        return decayUsage(nodeSamples.getOrDefault(nodeId, Sample.NONE));
+    }
+
+    @Override
+    public void beforeHoldersChange(TabletState tablet, List<NodeId> nodeIds) {
+        Usage usage = getUsage(tablet);
+        addToNodes(tablet.getPlacement().getHolderNodeIds(), usage.negate());
+        addToNodes(nodeIds, usage);
+        if (nodeIds.isEmpty()) {
+            tabletSamples.remove(tablet.getId());
+        }
+    }
+
+    private void recordSize(TabletState tablet, long sizeBytes) {
+        TabletSample previous = tabletSamples.getOrDefault(tablet.getId(), new TabletSample(Sample.NONE, sizeBytes));
+        long growthBytes = Math.max(0, sizeBytes - previous.maxSizeBytes());
+        Usage usage = decayUsage(previous.sample());
+        var change = new Usage(sizeBytes - usage.sizeBytes(), (double) growthBytes / RATE_TIME_CONSTANT.toSeconds());
+        tabletSamples.put(
+                tablet.getId(),
+                new TabletSample(new Sample(usage.add(change), logTimeMillis), previous.maxSizeBytes() + growthBytes));
+        addToNodes(tablet.getPlacement().getHolderNodeIds(), change);
+    }
+
+    private void addToNodes(List<NodeId> nodeIds, Usage change) {
+        nodeIds.forEach(nodeId ->
+                nodeSamples.put(nodeId, new Sample(getNodeUsage(nodeId).add(change), logTimeMillis)));
+    }
+
+    private Usage decayUsage(Sample sample) {
+        double factor =
+                StrictMath.exp((double) (sample.logTimeMillis() - logTimeMillis) / RATE_TIME_CONSTANT.toMillis());
+        return new Usage(sample.usage().sizeBytes(), factor * sample.usage().writeBytesPerSecond());
+    }
+}

@@ -1,0 +1,168 @@
+package io.cinder.coordinator.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.coordinator.placement.Usage;
+import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.Command;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// The moves that this leader has decided but not started, and the placement after them. Each pass starts those that
+/// fit their target's quota, by reason and then in the order in which they were added.
+public final class MovePlan implements LeaderTask {
+    /// Decommissioning may use half of a node's quota and balancing a quarter, so that a rebuild never waits for them.
+    public enum Reason {
+        REBUILD(1),
+        DECOMMISSION(2),
+        BALANCE(4);
+
+        private final int quotaDivisor;
+
+        Reason(int quotaDivisor) {
+            this.quotaDivisor = quotaDivisor;
+        }
+    }
+
+    /// @param holders the current replicas on which the decision was based
+    private record Move(
+            TabletState tablet,
+            List<TabletPlacement.Holder> holders,
+            NodeId sourceId,
+            NodeId targetId,
+            Reason reason) {}
+
+    private record QueueKey(Reason reason, NodeId targetId) {}
+
+    private final NodeRegistry nodes;
+    private final TabletDirectory tablets;
+    private final UsageTracker usage;
+    private final int maxIncomingPerNode;
+    private final Map<TabletId, Move> moves = new LinkedHashMap<>();
+    private final Map<QueueKey, Queue<Move>> queues =
+            new TreeMap<>(Comparator.comparing(QueueKey::reason).thenComparing(QueueKey::targetId));
+
+    public MovePlan(NodeRegistry nodes, TabletDirectory tablets, UsageTracker usage, int maxIncomingPerNode) {
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.usage = usage;
+        this.maxIncomingPerNode = maxIncomingPerNode;
+    }
+
+    /// A move stays in the plan until its command has been applied, so that it is always in the plan or the state.
+    @Override
+    public List<Command<?>> planCommands(long logTimeMillis) {
+        var commands = new ArrayList<Command<?>>();
+        Multiset<NodeId> incomingCounts = tablets.countIncomingReplicas();
+        for (Queue<Move> queue : queues.values()) {
+            for (Iterator<Move> iterator = queue.iterator();
+                    iterator.hasNext() && commands.size() < MoveSupervisor.TARGET_COMMANDS_PER_PASS; ) {
+                Move move = iterator.next();
+                if (!isPending(move)) {
+                    iterator.remove();
+                    moves.remove(move.tablet().getId(), move);
+                } else if (incomingCounts.count(move.targetId())
+                        < Math.max(1, maxIncomingPerNode / move.reason().quotaDivisor)) {
+                    incomingCounts.add(move.targetId());
+                    commands.add(new ReplicaMoves.StartMove(move.tablet().getId(), move.sourceId(), move.targetId()));
+                } else {
+                    break;
+                }
+            }
+        }
+        queues.values().removeIf(Queue::isEmpty);
+        return commands;
+    }
+
+    public boolean isEmpty() {
+        return moves.isEmpty();
+    }
+
+    public boolean canMove(TabletState tablet) {
+        return canStartMove(tablet) && findPendingMove(tablet).isEmpty();
+    }
+
+    public void addMove(TabletState tablet, NodeId sourceId, NodeId targetId, Reason reason) {
+        checkState(canMove(tablet), "tabletId=%s is dropped or already moving", tablet.getId());
+        var move = new Move(tablet, tablet.getPlacement().current(), sourceId, targetId, reason);
+        moves.put(tablet.getId(), move);
+        queues.computeIfAbsent(new QueueKey(reason, targetId), _ -> new ArrayDeque<>())
+                .add(move);
+    }
+
+    void discardMoves() {
+        moves.clear();
+        queues.clear();
+    }
+
+    /// Returns the nodes of `tablet` after its running or planned move.
+    public List<NodeId> getNodeIds(TabletState tablet) {
+        TabletPlacement placement = tablet.getPlacement();
+        return findPendingMove(tablet)
+                .map(move -> placement.replaceNodeId(move.sourceId(), move.targetId()))
+                .orElseGet(placement::getNextNodeIds);
+    }
+
+    /// Returns the racks of [#getNodeIds] without `sourceId`.
+    public Multiset<String> countOtherRacks(TabletState tablet, NodeId sourceId) {
+        return getNodeIds(tablet).stream()
+                .filter(nodeId -> !nodeId.equals(sourceId))
+                .map(nodeId -> nodes.getNode(nodeId).descriptor().rack())
+                .collect(Collectors.toCollection(HashMultiset::create));
+    }
+
+    /// Returns a new map with the usage of each node after all running and planned moves.
+    public Map<NodeId, Usage> computeNodeUsage() {
+        Map<NodeId, Usage> result = new HashMap<>();
+        nodes.getNodes().forEach(node -> result.put(node.getId(), usage.getNodeUsage(node.getId())));
+        Stream.concat(
+                        tablets.getMovingTablets().stream(),
+                        moves.values().stream().map(Move::tablet))
+                .distinct()
+                .forEach(tablet -> {
+                    Usage tabletUsage = usage.getUsage(tablet);
+                    tablet.getPlacement()
+                            .getHolderNodeIds()
+                            .forEach(nodeId -> result.merge(nodeId, tabletUsage.negate(), Usage::add));
+                    getNodeIds(tablet).forEach(nodeId -> result.merge(nodeId, tabletUsage, Usage::add));
+                });
+        return result;
+    }
+
+    private Optional<Move> findPendingMove(TabletState tablet) {
+        return Optional.ofNullable(moves.get(tablet.getId())).filter(this::isPending);
+    }
+
+    private boolean isPending(Move move) {
+        NodeRecord source = nodes.getNode(move.sourceId());
+        return canStartMove(move.tablet())
+                && move.tablet().getPlacement().current().equals(move.holders())
+                && nodes.getNode(move.targetId()).isUsable()
+                && (move.reason() == Reason.BALANCE || !source.isAlive() || !source.isActive());
+    }
+
+    private static boolean canStartMove(TabletState tablet) {
+        return !tablet.getPartition().isDropped() && tablet.getPlacement().incoming() == null;
+    }
+}

@@ -1,0 +1,58 @@
+package io.cinder.coordinator.replication;
+
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.core.id.NodeId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/// Finds *groups*: the tablets of one bucket in consecutive partitions that are on the same nodes after `plan`.
+///
+/// A group moves as a whole where possible, so that a push with late rows keeps reaching only those nodes.
+public record TabletGroups(MovePlan plan) {
+    /// Returns the group of which `newest` is the last tablet, from there backwards, or nothing if it is not the last.
+    public List<TabletState> listGroup(TabletState newest) {
+        if (newest.getPartition().isDropped()) {
+            return List.of();
+        }
+        List<NodeId> nodeIds = plan.getNodeIds(newest);
+        Predicate<TabletState> isMember = tablet -> nodeIds.containsAll(plan.getNodeIds(tablet));
+        if (findNextTablet(newest).filter(isMember).isPresent()) {
+            return List.of();
+        }
+        return Stream.iterate(
+                        Optional.of(newest),
+                        Optional::isPresent,
+                        tablet ->
+                                tablet.flatMap(TabletGroups::findPreviousTablet).filter(isMember))
+                .map(Optional::orElseThrow)
+                .toList();
+    }
+
+    /// Returns the groups among `tablets` that stay on `nodeId`.
+    public Stream<List<TabletState>> streamGroups(Collection<TabletState> tablets, NodeId nodeId) {
+        return tablets.stream()
+                .filter(tablet -> plan.getNodeIds(tablet).contains(nodeId))
+                .map(this::listGroup)
+                .filter(group -> !group.isEmpty());
+    }
+
+    static Optional<TabletState> findNextTablet(TabletState tablet) {
+        PartitionState partition = tablet.getPartition();
+        return partition
+                .getTable()
+                .findPartitionAfter(partition.getKey())
+                .map(next -> next.getTablets().get(tablet.getBucketIndex()));
+    }
+
+    private static Optional<TabletState> findPreviousTablet(TabletState tablet) {
+        PartitionState partition = tablet.getPartition();
+        return partition
+                .getTable()
+                .findPartitionBefore(partition.getKey())
+                .map(previous -> previous.getTablets().get(tablet.getBucketIndex()));
+    }
+}

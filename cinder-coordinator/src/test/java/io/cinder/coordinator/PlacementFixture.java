@@ -1,0 +1,95 @@
+package io.cinder.coordinator;
+
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// A [CoordinatorFixture] whose nodes report the tablet sizes that a test sets.
+final class PlacementFixture {
+    static final long GB = 1_000_000_000;
+
+    final CoordinatorFixture cluster;
+    private final List<TableDescriptor> tables = new ArrayList<>();
+    private final Map<TabletId, Long> sizes = new TreeMap<>();
+
+    PlacementFixture(int nodeCount) {
+        this(nodeCount, FeatureLevel.SUPPORTED);
+    }
+
+    PlacementFixture(int nodeCount, int featureLevel) {
+        cluster = new CoordinatorFixture(nodeCount, CoordinatorFixture.CONFIG, featureLevel);
+    }
+
+    ScriptedNode addNode() {
+        cluster.nodes.add(new ScriptedNode(cluster, "node-" + (cluster.nodes.size() + 1)));
+        return cluster.nodes.getLast();
+    }
+
+    TableDescriptor createTable(int bucketCount, int dayCount) {
+        tables.add(cluster.createTable("table_" + tables.size(), bucketCount));
+        IntStream.range(0, dayCount).forEach(day -> addPartition(tables.getLast(), day));
+        return tables.getLast();
+    }
+
+    void addPartition(TableDescriptor table, int day) {
+        cluster.commitLoad(table, null, TimeUnit.DAYS.toMicros(day));
+    }
+
+    /// Adds to each tablet of `table`. The leader takes all but the first addition for writes.
+    void addBytes(TableDescriptor table, long byteCount) {
+        streamTablets(table).forEach(tablet -> sizes.merge(tablet.id(), byteCount, Long::sum));
+        cluster.nodes.getFirst().sizeReport = new Heartbeat.SizeReport(
+                Long.MAX_VALUE,
+                sizes.entrySet().stream()
+                        .map(entry -> new Heartbeat.ReplicaSize(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    List<Set<NodeId>> listReplicaSets(TableDescriptor table, int day) {
+        return cluster.readTable(table).partitions().get(TimeUnit.DAYS.toMicros(day)).descriptor().tablets().stream()
+                .map(tablet -> Set.copyOf(tablet.replicaNodeIds()))
+                .toList();
+    }
+
+    List<TabletDescriptor> listTablets() {
+        return tables.stream().flatMap(this::streamTablets).toList();
+    }
+
+    List<Long> sumGigabytesByNode() {
+        return sumGigabytesByNode(tables);
+    }
+
+    List<Long> sumGigabytesByNode(List<TableDescriptor> selectedTables) {
+        List<TabletDescriptor> tablets =
+                selectedTables.stream().flatMap(this::streamTablets).toList();
+        return cluster.nodes.stream()
+                .map(node -> tablets.stream()
+                                .filter(tablet -> tablet.replicaNodeIds().contains(node.getId()))
+                                .mapToLong(tablet -> sizes.getOrDefault(tablet.id(), 0L))
+                                .sum()
+                        / GB)
+                .toList();
+    }
+
+    List<Long> listLayoutVersions() {
+        return tables.stream()
+                .map(table -> cluster.readTable(table).layoutVersion())
+                .toList();
+    }
+
+    private Stream<TabletDescriptor> streamTablets(TableDescriptor table) {
+        return cluster.readTable(table).partitions().values().stream()
+                .flatMap(partition -> partition.descriptor().tablets().stream());
+    }
+}
