@@ -49,6 +49,8 @@ record StatementStress(StressClient client) {
                         "SELECT %s FROM live LIMIT 1".formatted(joinItems(100_000, "id+%d"::formatted)))
                 .map(sql -> RawRequest.ofSql(StressTable.DATABASE, sql))
                 .toList();
+        // Concurrent ones are mostly refused before they are parsed.
+        requests.forEach(client::sendRequest);
         runConcurrently(8 * requests.size(), index -> client.sendRequest(requests.get(index % requests.size())));
     }
 

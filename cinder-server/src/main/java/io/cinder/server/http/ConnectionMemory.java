@@ -72,7 +72,9 @@ final class ConnectionMemory {
         long requestBytes =
                 hasExchange ? Math.max(EXCHANGE_BYTES + HttpLimits.SMALL_READ_BYTES, inputBytes) : inputBytes;
         boolean isIdle = hasReceivedMessage && !hasExchange && !decoder.hasIncompleteHead();
-        State state = isIdle ? State.IDLE : waitsForClient ? State.INCOMPLETE : State.ACTIVE;
+        // Tiny chunks or pipelined requests multiply the size of a read, and must not displace ordinary requests.
+        boolean isEvictable = waitsForClient || queuedMessageBytes > HttpLimits.MAX_READ_BYTES;
+        State state = isIdle ? State.IDLE : isEvictable ? State.INCOMPLETE : State.ACTIVE;
         return lease.tryUpdate(state, baseBytes + decoder.getHeadMemoryBytes() + requestBytes + getUnwrittenBytes());
     }
 
