@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.ProbeService;
 import io.cinder.coordinator.machine.RequestService;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LeaderRelay;
@@ -13,6 +14,7 @@ import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -47,6 +49,7 @@ public final class Coordinator {
     private final String name;
     private final CoordinatorMetrics metrics;
     private final PollService polls;
+    private final ProbeService probes;
     private ClusterState state;
     private @Nullable ReplicatedLog log;
     private @Nullable LeaderTerm leaderTerm;
@@ -67,6 +70,7 @@ public final class Coordinator {
         this.metrics = new CoordinatorMetrics(registry);
         this.state = loadState();
         this.polls = new PollService(environment.scheduler(), () -> state.feed(), config.assignmentPageSize());
+        this.probes = new ProbeService(environment.scheduler());
     }
 
     public StateMachine getStateMachine() {
@@ -82,6 +86,7 @@ public final class Coordinator {
                         () -> state.processor(),
                         () -> getLeaderTerm().getBatcher())
                 .start();
+        rpc.registerHandler(ProbeLeader.class, _ -> probes.answerProbe(replicatedLog));
         rpc.registerHandler(PollPublishes.class, polls::pollEvents);
         rpc.registerHandler(
                 ReserveTransaction.class,
@@ -171,6 +176,7 @@ public final class Coordinator {
                         environment, rpc, config, requireNonNull(log, "start was not called"), state, isolationMonitor);
                 leaderTerm.startTasks();
             }
+            probes.onLeadershipChange(leader);
         }
     }
 }

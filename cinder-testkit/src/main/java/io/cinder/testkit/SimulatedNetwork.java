@@ -87,6 +87,14 @@ public final class SimulatedNetwork {
         partition(List.of(address));
     }
 
+    /// Reports closed connections to both processes, which keep running and can connect again.
+    public void resetConnections(Address first, Address second) {
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            sendReset(first, second, trafficClass);
+            sendReset(second, first, trafficClass);
+        }
+    }
+
     public void healPartitions() {
         blockedLinks.clear();
     }

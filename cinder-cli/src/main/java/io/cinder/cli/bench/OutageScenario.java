@@ -8,14 +8,18 @@ import java.util.function.Consumer;
 
 /// Faults that stop all commits for a time: the loss of the coordinators' leader, or of every process.
 record OutageScenario(BenchContext context) {
-    private static final int MAX_FAILOVER_MILLIS = 1_500;
+    private static final int MAX_GAP_AFTER_PAUSE_MILLIS = 800;
+    private static final int MAX_GAP_AFTER_KILL_MILLIS = 200;
 
     void runLeaderPause() {
-        runLeaderFault(LocalProcess::pause, LocalProcess::resume);
+        runLeaderFault(LocalProcess::pause, LocalProcess::resume, MAX_GAP_AFTER_PAUSE_MILLIS);
     }
 
     void runLeaderKill() {
-        runLeaderFault(leader -> leader.killWithDisk(context.options().diskState), LocalProcess::launch);
+        runLeaderFault(
+                leader -> leader.killWithDisk(context.options().diskState),
+                LocalProcess::launch,
+                MAX_GAP_AFTER_KILL_MILLIS);
     }
 
     /// The final check of every run shows whether an acknowledged batch was lost.
@@ -37,7 +41,7 @@ record OutageScenario(BenchContext context) {
                                 - context.table().fetchTotal(0).rowCount());
     }
 
-    private void runLeaderFault(Consumer<LocalProcess> fault, Consumer<LocalProcess> recovery) {
+    private void runLeaderFault(Consumer<LocalProcess> fault, Consumer<LocalProcess> recovery, int maxGapMillis) {
         LocalCluster cluster = context.requireLocalCluster();
         Traffic traffic = context.startTraffic();
         try (traffic) {
@@ -51,7 +55,7 @@ record OutageScenario(BenchContext context) {
         BenchReport report = context.report();
         RequestSamples pushes = traffic.getPushes();
         report.addCount("loadCount", pushes.getCount());
-        report.addWithMaximum("longestCommitGapMs", pushes.getLongestGapMillis(), MAX_FAILOVER_MILLIS);
+        report.addWithMaximum("longestCommitGapMs", pushes.getLongestGapMillis(), maxGapMillis);
         report.addFigure("pushMaxMs", pushes.getPercentileMillis(100));
         report.addExpectingZero("retryCount", pushes.getFailureCount());
         report.addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());

@@ -9,6 +9,7 @@ import io.cinder.protocol.coordinator.JoinWithCurrentDisk;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,10 @@ final class MemberLifecycle {
         context.rpc().registerReceiver(RaftEnvelope.class, (_, envelope) -> receiveEnvelope(envelope));
         context.rpc()
                 .registerReceiver(CheckpointVerifier.DownloadFailed.class, (_, report) -> verifyCheckpoint(report));
+        context.rpc()
+                .addUnreachableListener(
+                        TrafficClass.CONSENSUS,
+                        peer -> findSession().ifPresent(current -> current.onUnreachable(peer)));
         context.store()
                 .setReadFailureListener(failure -> findSession().ifPresent(current -> current.onStoreFailure(failure)));
         loadStorage();

@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
 /// One MicroRaft node of an admitted member. Confined to the event loop.
 final class RaftSession implements RaftExecutor.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(RaftSession.class);
-    private static final RaftEnvelope.Vote GRANTED_VOTE =
-            new RaftEnvelope.Vote(/* preVote= */ false, /* granted= */ true);
 
     /// Receives the events that end a session.
     interface Listener {
@@ -52,15 +50,13 @@ final class RaftSession implements RaftExecutor.Listener {
     private final StateMachineAdapter stateMachine;
     private final RaftNodeAdapter node;
     private final RaftReceiver receiver;
+    private final ElectionStarter elections;
     private final LogCompactor compactor;
     private final NotificationDelayer notifications;
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     private LogPosition minimumPosition;
     private int loggedTerm;
     private long previousAppliedIndex;
-
-    /// When this member last answered a leader or supported a candidate, on the clock of [RaftTiming].
-    private long lastContactMillis;
 
     RaftSession(
             MemberContext context,
@@ -92,6 +88,7 @@ final class RaftSession implements RaftExecutor.Listener {
                 .setRandom(RaftTiming.createJitterSource(context.environment().random()))
                 .setClock(timing)
                 .build());
+        this.elections = new ElectionStarter(node, executor, timing, detector, storage);
         this.compactor = new LogCompactor(context, storage, executor, node);
         this.receiver = new RaftReceiver(node, executor, storage, downloader, listener::onSnapshotReceived);
         if (storage.findSnapshot().isEmpty()) {
@@ -145,10 +142,16 @@ final class RaftSession implements RaftExecutor.Listener {
     void receiveEnvelope(RaftEnvelope envelope) {
         if (isAllowed(envelope.payload())) {
             executor.execute(() -> {
-                avoidSplitVote(envelope);
+                if (envelope.payload() instanceof RaftEnvelope.RequestVote request && request.preVote()) {
+                    elections.onPreVoteRequest(envelope.sender(), request.last());
+                }
                 receiver.receiveEnvelope(envelope);
             });
         }
+    }
+
+    void onUnreachable(Address peer) {
+        executor.execute(() -> elections.onUnreachable(peer));
     }
 
     void forgetMember(Address address) {
@@ -205,11 +208,7 @@ final class RaftSession implements RaftExecutor.Listener {
     public boolean onHeartbeatDue() {
         if (node.getRole() != RaftRole.LEADER) {
             // A node whose outdated log lists it as the only voter would elect itself without any message.
-            return isElectionAllowed()
-                    && (lastContactMillis == 0
-                            || detector.isLeaderOverdue(
-                                    timing.getAgeNanos(lastContactMillis),
-                                    storage.getLastPosition().index() - node.getAppliedIndex()));
+            return isElectionAllowed() && elections.isLeaderOverdue();
         }
         if (FailureDetector.isQuorumOverdue(timing.getAgeNanos(node.getQuorumResponseMillis()))) {
             return true;
@@ -245,19 +244,6 @@ final class RaftSession implements RaftExecutor.Listener {
     @Override
     public void onDiskFailure(CinderException failure) {
         listener.onDiskFailure(failure);
-    }
-
-    /// Of two members that ask for pre-votes at once, only one continues. A split vote costs each of them several
-    /// syncs.
-    private void avoidSplitVote(RaftEnvelope envelope) {
-        if (envelope.payload() instanceof RaftEnvelope.RequestVote request
-                && request.preVote()
-                && node.isRequestingPreVotes()
-                && request.last().equals(storage.getLastPosition())
-                && envelope.sender().name().compareTo(localMember.name()) < 0) {
-            node.becomeFollower(node.getTerm());
-            lastContactMillis = timing.millis();
-        }
     }
 
     private void recordCommitIndex() {
@@ -324,10 +310,8 @@ final class RaftSession implements RaftExecutor.Listener {
             if (payload instanceof RaftEnvelope.AppendSuccess || !node.hasVotingPeers()) {
                 executor.runGuarded(storage::syncChanges);
             }
-            if (node.findLeader().equals(Optional.of(endpoint)) || payload.equals(GRANTED_VOTE)) {
-                lastContactMillis = timing.millis();
-            }
             var target = (GroupMember) endpoint;
+            elections.onMessageSent(target, payload);
             var envelope = new RaftEnvelope(
                     storage.getCluster(),
                     localMember,

@@ -67,6 +67,11 @@ final class RaftTiming extends Clock {
         lastReadNanos = nowNanos;
     }
 
+    /// Makes every heartbeat received so far expire. MicroRaft refuses all candidates until the last one has.
+    void expireHeartbeats() {
+        elapsedNanos += HEARTBEAT_TIMEOUT.toNanos();
+    }
+
     /// Returns whether `timestampMillis`, from this clock, is within the heartbeat timeout.
     boolean isRecent(long timestampMillis) {
         return getAgeNanos(timestampMillis) < HEARTBEAT_TIMEOUT.toNanos();

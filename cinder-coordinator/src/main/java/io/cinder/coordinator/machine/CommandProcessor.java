@@ -6,10 +6,8 @@ import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.Command;
-import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.coordinator.VerifyLogPosition;
 import io.cinder.protocol.ddl.DdlCommand;
-import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -38,7 +36,6 @@ public final class CommandProcessor {
         ddlOutcomes = new DdlOutcomes(store);
         leaderHistory = new LeaderHistory(store);
         handlers.addRead(VerifyLogPosition.class, leaderHistory::verifyPosition);
-        handlers.addRead(ProbeLeader.class, _ -> Empty.INSTANCE);
         handlers.addInternalCommand(LogTimeRecorder.RecordLogTime.class, _ -> {});
     }
 

@@ -37,6 +37,14 @@ class ConsensusSimulationTest {
                 .runScenario());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void staysSafeWhenConnectionsOfRunningLeadersReset(int memberCount) {
+        assertAllSeedsPass(seed -> new FaultScenario(seed, memberCount, UnaryOperator.identity())
+                .addConnectionResets()
+                .runScenario());
+    }
+
     @Test
     void violatesSafetyIfOperatorAssertsOldDisk() {
         assertSomeSeedViolatesSafety(seed -> new FaultScenario(seed, 3, UnaryOperator.identity())

@@ -31,7 +31,7 @@ final class FaultScenario {
     private final List<Consumer<Member>> faults = new ArrayList<>();
     private BooleanSupplier diskRepaired = () -> true;
     private Member damagedMember;
-    private Runnable operator = () -> {};
+    private Runnable afterStep = () -> {};
 
     FaultScenario(long seed, int memberCount, UnaryOperator<Rpc> rpcDecorator) {
         simulation = new Simulation(seed);
@@ -70,7 +70,7 @@ final class FaultScenario {
     ///
     /// @param truthful whether the operator omits the member whose disk is not
     FaultScenario addDiskAssertions(boolean truthful) {
-        operator = () -> {
+        afterStep = () -> {
             // A restarted member first reads its disk.
             simulation.runFor(Duration.ofMillis(5));
             group.getMembers().stream()
@@ -78,6 +78,15 @@ final class FaultScenario {
                     .filter(member -> !truthful || !member.equals(damagedMember) || diskRepaired.getAsBoolean())
                     .forEach(member -> member.addCallback(member.sendRequest(new JoinWithCurrentDisk()), _ -> {}));
         };
+        return this;
+    }
+
+    /// Closes about half of the leader's connections after every step.
+    FaultScenario addConnectionResets() {
+        afterStep = () -> group.streamLeaders()
+                .forEach(leader -> group.getMembers().stream()
+                        .filter(_ -> random.nextBoolean())
+                        .forEach(member -> network.resetConnections(leader.getAddress(), member.getAddress())));
         return this;
     }
 
@@ -94,7 +103,7 @@ final class FaultScenario {
                 case 1, 2 -> group.getMembers().forEach(FaultScenario::repairMember);
                 default -> faults.get(random.nextInt(faults.size())).accept(member);
             }
-            operator.run();
+            afterStep.run();
             group.runClients(random.nextInt(1 << random.nextInt(7)));
         }
         checkProgress();

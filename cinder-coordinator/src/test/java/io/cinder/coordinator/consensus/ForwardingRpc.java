@@ -8,6 +8,7 @@ import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /// The base of decorators that observe or change a member's messages.
@@ -52,5 +53,10 @@ abstract class ForwardingRpc implements Rpc {
     @Override
     public <M extends Message> void registerReceiver(Class<M> type, BiConsumer<Address, M> receiver) {
         delegate.registerReceiver(type, receiver);
+    }
+
+    @Override
+    public void addUnreachableListener(TrafficClass trafficClass, Consumer<Address> listener) {
+        delegate.addUnreachableListener(trafficClass, listener);
     }
 }

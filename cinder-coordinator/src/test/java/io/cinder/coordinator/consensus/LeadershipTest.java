@@ -35,6 +35,61 @@ class LeadershipTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void electsSuccessorInOneTermWithoutTimeoutAfterLeaderExits(int memberCount) {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, memberCount);
+        for (int round = 0; round < 100; round++) {
+            group.getMembers().forEach(member -> member.process.setSyncDelay(Duration.ofMillis(2)));
+            // Entries are in flight, so the logs of the followers may differ.
+            group.runClients(3);
+            Member leader = group.waitForLeader();
+            long term = leader.readTerm();
+
+            leader.process.kill();
+
+            assertThat(group.tryCommitEntry(Duration.ofMillis(100)))
+                    .as("round=%d", round)
+                    .isTrue();
+            leader.restart();
+            simulation.runFor(Duration.ofSeconds(2));
+            assertThat(group.waitForLeader().readTerm()).isEqualTo(term + 1);
+        }
+    }
+
+    @Test
+    void electsFollowerWithLongerLogWhenTheOtherSeesExitLate() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member leader = group.waitForLeader();
+        Member lateFollower = group.listFollowers().getFirst();
+        simulation.getNetwork().blockLink(leader.getAddress(), lateFollower.getAddress());
+        group.commitEntries(1);
+        leader.process.kill();
+        assertThat(group.tryCommitEntry(Duration.ofMillis(40))).isFalse();
+
+        simulation.getNetwork().healPartitions();
+        simulation.getNetwork().resetConnections(leader.getAddress(), lateFollower.getAddress());
+
+        assertThat(group.tryCommitEntry(Duration.ofMillis(60))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void keepsLeaderWhenConnectionsOfMinorityReset(int memberCount) {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, memberCount);
+        Member leader = group.waitForLeader();
+        long term = leader.readTerm();
+
+        for (int round = 0; round < 100; round++) {
+            for (Member follower : group.listFollowers().subList(0, memberCount / 2)) {
+                simulation.getNetwork().resetConnections(leader.getAddress(), follower.getAddress());
+            }
+            group.runClients(2);
+        }
+
+        assertThat(group.getMembers()).extracting(Member::readTerm).containsOnly(term);
+    }
+
     @Test
     void keepsLeaderWhenAllMembersStall() {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);

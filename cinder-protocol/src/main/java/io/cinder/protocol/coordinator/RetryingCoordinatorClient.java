@@ -11,6 +11,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -85,6 +86,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.nextAlternativeProbeNanos = nextProbeNanos;
         this.lastAnswerNanos = nextProbeNanos;
         this.lastAnsweredProbeNanos = nextProbeNanos;
+        rpc.addUnreachableListener(TrafficClass.CONTROL, this::forgetRoute);
     }
 
     @Override
@@ -112,6 +114,13 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     @Override
     public LogPositionTracker getPositionTracker() {
         return positionTracker;
+    }
+
+    /// Another run of the process may answer on the next connection, so its log must be verified again.
+    private void forgetRoute(Address address) {
+        if (leaderRoute != null && leaderRoute.address().equals(address)) {
+            leaderRoute = null;
+        }
     }
 
     private void scheduleCheck() {

@@ -5,6 +5,7 @@ import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /// The message endpoint of a process. All calls, handlers and completions are on the event loop.
@@ -35,4 +36,8 @@ public interface Rpc {
 
     /// Registers the receiver of messages from [#send]. It gets the source address too.
     <M extends Message> void registerReceiver(Class<M> type, BiConsumer<Address, M> receiver);
+
+    /// Passes each peer to `listener` whose connection of `trafficClass` has closed or lost frames. The peer may still
+    /// run.
+    void addUnreachableListener(TrafficClass trafficClass, Consumer<Address> listener);
 }

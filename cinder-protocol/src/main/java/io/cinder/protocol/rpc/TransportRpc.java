@@ -3,6 +3,8 @@ package io.cinder.protocol.rpc;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,7 @@ public final class TransportRpc implements Rpc {
     private final Map<Integer, Handler> handlers = new HashMap<>();
     private final Map<Integer, Receiver> receivers = new HashMap<>();
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+    private final ListMultimap<TrafficClass, Consumer<Address>> unreachableListeners = ArrayListMultimap.create();
     private @Nullable Function<Request<?>, CompletableFuture<?>> relay;
     private long nextCallId;
 
@@ -154,6 +158,11 @@ public final class TransportRpc implements Rpc {
         receivers.put(
                 messageType.typeId(),
                 new Receiver(messageType, (source, message) -> receiver.accept(source, type.cast(message))));
+    }
+
+    @Override
+    public void addUnreachableListener(TrafficClass trafficClass, Consumer<Address> listener) {
+        unreachableListeners.put(trafficClass, listener);
     }
 
     private MessageType getUnregisteredType(Class<?> type) {
@@ -308,6 +317,7 @@ public final class TransportRpc implements Rpc {
                     .toList();
             var failure = new CinderException(ErrorCode.UNREACHABLE, "Cannot reach address=" + peer);
             callIds.forEach(callId -> failCall(callId, failure));
+            unreachableListeners.get(trafficClass).forEach(listener -> listener.accept(peer));
         }
     }
 }

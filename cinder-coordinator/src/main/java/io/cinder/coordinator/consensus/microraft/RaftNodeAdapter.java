@@ -110,6 +110,16 @@ public record RaftNodeAdapter(RaftNodeImpl delegate, RaftState state) {
         delegate.toFollower(term);
     }
 
+    /// Leaves this follower without a leader until the next request from one.
+    public void forgetLeader() {
+        delegate.leader(null);
+    }
+
+    /// Starts a round of pre-votes, unless this follower knows a leader.
+    public void requestPreVotes() {
+        delegate.runPreVote();
+    }
+
     /// Replaces the members of a node that has not started.
     public void installMembers(RaftGroupMembersView members) {
         state.installGroupMembers(members);
