@@ -47,17 +47,20 @@ public final class PartitionPlacer {
     public List<List<NodeId>> placeTablets(TableState table, long key, int featureLevel) {
         TableDefinition definition = table.getDescriptor().definition();
         if (featureLevel < FeatureLevel.LEVEL_2) {
-            return drawReplicaSets(definition, null);
+            return drawReplicaSets(definition, List.of(), null);
         }
         long generation = computeGeneration(definition, key);
         long seed = (table.getId().value() << Integer.SIZE) + generation;
-        return Stream.of(table.findPartition(key), table.findPartitionBefore(key), table.findPartitionAfter(key))
+        List<PartitionState> neighbors = Stream.of(
+                        table.findPartition(key), table.findPartitionBefore(key), table.findPartitionAfter(key))
                 .flatMap(Optional::stream)
+                .toList();
+        return neighbors.stream()
                 .filter(neighbor -> computeGeneration(definition, neighbor.getKey()) == generation)
                 .findFirst()
                 .map(neighbor -> copyReplicaSets(neighbor, new ReplicaPlacer.Scatter(seed, 0)))
-                .orElseGet(() ->
-                        drawReplicaSets(definition, new ReplicaPlacer.Scatter(seed, countReplicasPerNode(definition))));
+                .orElseGet(() -> drawReplicaSets(
+                        definition, neighbors, new ReplicaPlacer.Scatter(seed, countReplicasPerNode(definition))));
     }
 
     /// Each further replica set adds a way to lose data, so a table with enough buckets has a single generation.
@@ -76,8 +79,12 @@ public final class PartitionPlacer {
         return table.schema().bucketCount() * table.replicaCount() / nodes.size();
     }
 
-    private List<List<NodeId>> drawReplicaSets(TableDefinition table, ReplicaPlacer.@Nullable Scatter scatter) {
+    private List<List<NodeId>> drawReplicaSets(
+            TableDefinition table, List<PartitionState> neighbors, ReplicaPlacer.@Nullable Scatter scatter) {
         var placer = new ReplicaPlacer(nodes.values(), _ -> 0, totalReplicaCounts, scatter);
+        neighbors.stream()
+                .flatMap(neighbor -> neighbor.getTablets().stream())
+                .forEach(tablet -> placer.recordPeers(tablet.getPlacement().getNextNodeIds()));
         var nodeIdsByBucket = new ArrayList<List<NodeId>>();
         for (int bucketIndex = 0; bucketIndex < table.schema().bucketCount(); bucketIndex++) {
             var nodeIds = new ArrayList<>(placer.placeTablet(table.replicaCount()));

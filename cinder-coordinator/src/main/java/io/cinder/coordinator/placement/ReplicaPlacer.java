@@ -3,6 +3,8 @@ package io.cinder.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeSpace;
@@ -36,6 +38,9 @@ public final class ReplicaPlacer {
 
     /// Breaks ties in a scattered order, because the nodes of one rack tend to have consecutive IDs.
     private static final int FIBONACCI_HASH_MULTIPLIER = 0x9E3779B9;
+
+    /// Ends the search for a new peer in a cluster whose nodes all share tablets already.
+    private static final int MAX_PEER_SEARCH_COUNT = 24;
 
     private enum Health {
         USABLE,
@@ -87,6 +92,7 @@ public final class ReplicaPlacer {
     private final Queue<Candidate> candidates = new PriorityQueue<>();
 
     private final @Nullable Scatter scatter;
+    private final SetMultimap<NodeId, NodeId> peers = HashMultimap.create();
     private final Map<NodeId, String> racks = new HashMap<>();
     private final Set<String> usableRacks = new HashSet<>();
 
@@ -126,7 +132,16 @@ public final class ReplicaPlacer {
 
     /// Returns distinct nodes for a new tablet. Dead or full nodes are the last resort; they catch up later.
     public List<NodeId> placeTablet(int replicaCount) {
-        return completeTablet(List.of(), replicaCount);
+        List<NodeId> nodeIds = completeTablet(List.of(), replicaCount);
+        recordPeers(nodeIds);
+        return nodeIds;
+    }
+
+    /// Makes a [Scatter] avoid pairing these nodes again: the slowest source of a rebuild is one that is a peer twice.
+    void recordPeers(List<NodeId> nodeIds) {
+        if (scatter != null) {
+            nodeIds.forEach(nodeId -> peers.putAll(nodeId, nodeIds));
+        }
     }
 
     /// Like [#placeTablet], and starts with `firstNodeIds`.
@@ -169,15 +184,23 @@ public final class ReplicaPlacer {
                         .orElse(0);
         Candidate best = null;
         int bestRackReplicaCount = Integer.MAX_VALUE;
+        boolean isBestPeer = false;
         var visited = new ArrayList<Candidate>();
         while (!candidates.isEmpty()
-                && bestRackReplicaCount > idealRackReplicaCount
+                && (bestRackReplicaCount > idealRackReplicaCount
+                        || (isBestPeer && visited.size() < MAX_PEER_SEARCH_COUNT))
                 && (best == null || candidates.element().health() == best.health())) {
             Candidate candidate = candidates.remove();
             visited.add(candidate);
             int rackReplicaCount = Collections.frequency(chosenRacks, candidate.rack());
-            if (rackReplicaCount < bestRackReplicaCount && !chosenNodeIds.contains(candidate.nodeId())) {
+            boolean isPeer = !Collections.disjoint(peers.get(candidate.nodeId()), chosenNodeIds);
+            boolean isTied = best != null
+                    && rackReplicaCount == bestRackReplicaCount
+                    && candidate.partitionReplicaCount() == best.partitionReplicaCount();
+            if ((rackReplicaCount < bestRackReplicaCount || (isTied && isBestPeer && !isPeer))
+                    && !chosenNodeIds.contains(candidate.nodeId())) {
                 best = candidate;
+                isBestPeer = isPeer;
                 bestRackReplicaCount = rackReplicaCount;
             }
         }

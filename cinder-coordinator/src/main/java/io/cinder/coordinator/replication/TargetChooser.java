@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 /// Decommissioning has time, and gives whole groups to the emptiest nodes.
 final class TargetChooser {
     /// A larger excess over the mean keeps more groups whole, and lengthens the rebuild by as much.
-    private static final double MAX_SHARE_RATIO = 1.2;
+    private static final double MAX_SHARE_RATIO = 1.1;
 
     /// Under half a minute of copying, which is not worth a split.
     private static final long MIN_SHARE_BYTES = 8_000_000_000L;

@@ -83,7 +83,7 @@ class ReplicaPlacerTest {
                                     .filter(tablet -> tablet.contains(node.getId()))
                                     .toList())
                             .elementSet())
-                    .hasSizeGreaterThan(32);
+                    .hasSizeGreaterThan(44);
         }
     }
 
