@@ -10,7 +10,6 @@ import java.util.List;
 /// Turns a batch of rows into one load segment per tablet. Holds scratch memory; one thread at a time may use it.
 public final class BatchEncoder {
     private final RowSorter sorter = new RowSorter();
-    private final Prefetcher prefetcher = new Prefetcher();
     private final ByteWriter output = new ByteWriter();
     private final SegmentWriter writer = new SegmentWriter(output);
 
@@ -42,11 +41,7 @@ public final class BatchEncoder {
         List<List<RowGroup>> tablets = splitByTablet(sorted);
         List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
         tablets.forEach(allRowGroups::addAll);
-        writer.encodeRowGroups(
-                schema,
-                sorted,
-                allRowGroups,
-                columnIndex -> prefetcher.prefetchRows(batch.getVector(columnIndex), rowCount));
+        writer.encodeRowGroups(schema, sorted, allRowGroups, _ -> {});
         List<EncodedSegment> segments = new ArrayList<>(tablets.size());
         for (List<RowGroup> rowGroups : tablets) {
             segments.add(assembleSegment(schema, sorted, partitions, rowGroups));

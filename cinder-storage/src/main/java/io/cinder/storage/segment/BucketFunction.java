@@ -59,6 +59,14 @@ public final class BucketFunction {
             }
             return;
         }
+        if (vector instanceof StringVector strings && strings.getDictionary().getEntryCount() <= rowCount / 2) {
+            long[] words = new long[strings.getDictionary().getEntryCount()];
+            Arrays.setAll(words, code -> hashEntry(strings.getDictionary(), code));
+            for (int row = 0; row < rowCount; row++) {
+                hashes[row] = absorbWord(hashes[row], strings.isNull(row) ? 0 : words[strings.getCodes()[row]]);
+            }
+            return;
+        }
         for (int row = 0; row < rowCount; row++) {
             hashes[row] = absorbWord(hashes[row], vector.isNull(row) ? 0 : getWord(vector, row));
         }
@@ -69,13 +77,12 @@ public final class BucketFunction {
             case LongVector longs -> longs.getValues()[row];
             case Int128Vector decimals ->
                 XXH3.hashLongLongToLong(decimals.getLowWords()[row], decimals.getHighWords()[row]);
-            case StringVector strings -> {
-                StringDictionary dictionary = strings.getDictionary();
-                int code = strings.getCodes()[row];
-                yield XXH3.hashBytesToLong(
-                        dictionary.getBytes(), dictionary.getOffsets()[code], dictionary.getLength(code));
-            }
+            case StringVector strings -> hashEntry(strings.getDictionary(), strings.getCodes()[row]);
         };
+    }
+
+    private static long hashEntry(StringDictionary dictionary, int code) {
+        return XXH3.hashBytesToLong(dictionary.getBytes(), dictionary.getOffsets()[code], dictionary.getLength(code));
     }
 
     private static long absorbWord(long hash, long word) {

@@ -1,18 +1,24 @@
 package io.cinder.storage.segment;
 
+import com.google.common.primitives.Bytes;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
+import io.cinder.core.batch.Words;
 
 /// Encodes one column of a row group, in sorted order. Holds scratch memory; not thread-safe.
 final class ChunkWriter {
+    /// Multiplication by this value moves the low bit of each byte into the top byte.
+    private static final long GATHER_LOW_BITS = 0x0102_0408_1020_4080L;
+
     private final ByteWriter output;
     private final DictionaryCodec dictionaryCodec = new DictionaryCodec();
     private final UsedCodes usedCodes = new UsedCodes();
     private final long[] block = PackedIntegers.allocateBlock();
     private int[] presentRows = new int[0];
+    private byte[] nullFlags = new byte[0];
     private long[] nullBits = new long[0];
     private int[] chunkCodes = new int[0];
 
@@ -67,20 +73,28 @@ final class ChunkWriter {
     private int selectPresentRows(boolean[] nulls, int[] rows, int from, int to) {
         presentRows = ScratchArrays.ensureLength(presentRows, to - from);
         nullBits = ScratchArrays.ensureLength(nullBits, Math.ceilDiv(to - from, Long.SIZE));
+        nullFlags = Bytes.ensureCapacity(nullFlags, to - from + Long.SIZE, (to - from) / 4);
+        for (int index = 0; index < to - from; index++) {
+            nullFlags[index] = (byte) (nulls[rows[from + index]] ? 1 : 0);
+        }
         int count = 0;
         for (int first = from; first < to; first += Long.SIZE) {
-            long word = 0;
-            for (int index = Math.min(to, first + Long.SIZE) - 1; index >= first; index--) {
-                word = 2 * word + (nulls[rows[index]] ? 1 : 0);
-            }
+            long range = -1L >>> Math.max(0, first + Long.SIZE - to);
+            long word = packFlags(nullFlags, first - from) & range;
             nullBits[(first - from) / Long.SIZE] = word;
-            for (long present = ~word & (-1L >>> Math.max(0, first + Long.SIZE - to));
-                    present != 0;
-                    present &= present - 1) {
+            for (long present = ~word & range; present != 0; present &= present - 1) {
                 presentRows[count++] = rows[first + Long.numberOfTrailingZeros(present)];
             }
         }
         return count;
+    }
+
+    private static long packFlags(byte[] flags, int offset) {
+        long word = 0;
+        for (int bit = 0; bit < Long.SIZE; bit += Long.BYTES) {
+            word |= ((Words.readWord(flags, offset + bit) * GATHER_LOW_BITS) >>> 56) << bit;
+        }
+        return word;
     }
 
     /// Fills `chunkCodes` for rows that are not NULL, and returns the number of their distinct strings.
@@ -127,12 +141,9 @@ final class ChunkWriter {
     /// Returns the size of the decoded dictionary.
     private int writeDictionary(StringDictionary dictionary, StringRanks ranks, int entryCount) {
         int[] codes = usedCodes.getOriginalCodes();
-        int sizeBytes = Integer.BYTES * entryCount;
         for (int index = 0; index < entryCount; index++) {
             codes[index] = ranks.getCodesByRank()[codes[index]];
-            sizeBytes += dictionary.getLength(codes[index]);
         }
-        dictionaryCodec.writeEntries(dictionary, codes, entryCount, output);
-        return sizeBytes;
+        return Integer.BYTES * entryCount + dictionaryCodec.writeEntries(dictionary, codes, entryCount, output);
     }
 }

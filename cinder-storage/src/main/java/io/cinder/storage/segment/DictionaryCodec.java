@@ -21,29 +21,37 @@ final class DictionaryCodec {
     private static final int MIN_COMPRESSED_BYTES = 2048;
     private static final int MIN_COMPRESSED_AVERAGE_LENGTH = 12;
 
+    /// The cache lines of this many entries fit the L1 cache.
+    private static final int PREFETCH_ENTRY_COUNT = 128;
+
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
     private final long[] block = PackedIntegers.allocateBlock();
     private final ByteWriter suffixes = new ByteWriter();
     private final ByteWriter compressed = new ByteWriter();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private int[] suffixStarts = new int[0];
+    private int[] suffixLengths = new int[0];
     private long[] words = new long[0];
 
-    /// Writes the entries of `dictionary` with the first `count` of `codes`.
-    void writeEntries(StringDictionary dictionary, int[] codes, int count, ByteWriter output) {
+    /// Writes the entries of `dictionary` with the first `count` of `codes`, and returns their total length.
+    int writeEntries(StringDictionary dictionary, int[] codes, int count, ByteWriter output) {
         output.writeVarint(count);
         if (count == 0) {
-            return;
+            return 0;
         }
         int prefixLength = getCommonPrefixLength(dictionary, codes[0], codes[count - 1]);
         output.writeVarint(prefixLength);
         output.writeBytes(dictionary.getBytes(), dictionary.getOffsets()[codes[0]], prefixLength);
-        if (dictionary.getLength(codes[0]) - prefixLength <= Long.BYTES && haveEqualLengths(dictionary, codes, count)) {
+        int totalLength = locateSuffixes(dictionary.getOffsets(), codes, count, prefixLength);
+        if (suffixLengths[0] <= Long.BYTES && Arrays.equals(suffixLengths, 0, count - 1, suffixLengths, 1, count)) {
             output.writeByte(WORDS);
-            writeWords(dictionary, codes, count, prefixLength, output);
+            writeWords(dictionary.getBytes(), count, output);
         } else {
             output.writeByte(SUFFIXES);
-            writeSuffixes(dictionary, codes, count, prefixLength, output);
+            writeSuffixes(dictionary.getBytes(), count, totalLength, output);
         }
+        return count * prefixLength + totalLength;
     }
 
     /// Returns the size of the bytes and offsets that [#readEntries] would append.
@@ -82,24 +90,28 @@ final class DictionaryCodec {
         return mismatch < 0 ? dictionary.getLength(firstCode) : mismatch;
     }
 
-    private static boolean haveEqualLengths(StringDictionary dictionary, int[] codes, int count) {
-        int length = dictionary.getLength(codes[0]);
-        for (int index = 1; index < count; index++) {
-            if (dictionary.getLength(codes[index]) != length) {
-                return false;
-            }
+    /// Reads the scattered offsets once, and returns the total length of the suffixes.
+    private int locateSuffixes(int[] offsets, int[] codes, int count, int prefixLength) {
+        suffixStarts = ScratchArrays.ensureLength(suffixStarts, count);
+        suffixLengths = ScratchArrays.ensureLength(suffixLengths, count);
+        int totalLength = 0;
+        for (int index = 0; index < count; index++) {
+            int start = offsets[codes[index]] + prefixLength;
+            int length = offsets[codes[index] + 1] - start;
+            suffixStarts[index] = start;
+            suffixLengths[index] = length;
+            totalLength += length;
         }
-        return true;
+        return totalLength;
     }
 
-    private void writeWords(StringDictionary dictionary, int[] codes, int count, int prefixLength, ByteWriter output) {
-        byte[] bytes = dictionary.getBytes();
-        int[] offsets = dictionary.getOffsets();
-        int suffixLength = dictionary.getLength(codes[0]) - prefixLength;
+    private void writeWords(byte[] bytes, int count, ByteWriter output) {
+        int suffixLength = suffixLengths[0];
+        long mask = Words.maskLowBytes(suffixLength);
         words = ScratchArrays.ensureLength(words, count);
         long varyingBits = 0;
         for (int index = 0; index < count; index++) {
-            words[index] = Words.readSortableWord(bytes, offsets[codes[index]] + prefixLength, suffixLength);
+            words[index] = Long.reverseBytes(Words.readWord(bytes, suffixStarts[index]) & mask);
             varyingBits |= words[index] ^ words[0];
         }
         output.writeByte(suffixLength);
@@ -136,29 +148,22 @@ final class DictionaryCodec {
         }
     }
 
-    private void writeSuffixes(
-            StringDictionary dictionary, int[] codes, int count, int prefixLength, ByteWriter output) {
-        int totalLength = 0;
-        for (int index = 0; index < count; index++) {
-            totalLength += dictionary.getLength(codes[index]) - prefixLength;
-        }
+    private void writeSuffixes(byte[] source, int count, int totalLength, ByteWriter output) {
         byte[] bytes = suffixes.reserveBytes(totalLength);
         int position = 0;
-        for (int index = 0; index < count; index++) {
-            int length = dictionary.getLength(codes[index]) - prefixLength;
-            Words.copyPadded(
-                    dictionary.getBytes(),
-                    dictionary.getOffsets()[codes[index]] + prefixLength,
-                    bytes,
-                    position,
-                    length);
-            position += length;
+        for (int start = 0; start < count; start += PREFETCH_ENTRY_COUNT) {
+            int end = Math.min(start + PREFETCH_ENTRY_COUNT, count);
+            prefetcher.prefetchRanges(source, suffixStarts, suffixLengths, start, end);
+            for (int index = start; index < end; index++) {
+                Words.copyPadded(source, suffixStarts[index], bytes, position, suffixLengths[index]);
+                position += suffixLengths[index];
+            }
         }
         writeSuffixBytes(bytes, totalLength, count, output);
         for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
             int blockSize = Segment.getBlockSize(start, count);
             for (int index = 0; index < blockSize; index++) {
-                block[index] = dictionary.getLength(codes[start + index]) - (long) prefixLength;
+                block[index] = suffixLengths[start + index];
             }
             PackedIntegers.write(block, blockSize, output);
         }

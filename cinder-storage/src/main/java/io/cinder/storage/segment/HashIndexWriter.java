@@ -28,15 +28,12 @@ final class HashIndexWriter {
 
     /// Adds a row group of the batch of the last [#hashRows].
     void addRowGroup(int bucketCount, SortedBatch sorted, RowGroup rowGroup) {
-        int rowCount = rowGroup.to() - rowGroup.from();
-        rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, rowCount);
-        for (int index = 0; index < rowCount; index++) {
-            rowGroupHashes[index] = hashesByRow[sorted.rowOrder()[rowGroup.from() + index]];
-        }
+        int hashCount = collectHashes(sorted, rowGroup);
+        int keyCount = estimateKeyCount(hashCount, rowGroup.to() - rowGroup.from());
         // Each two bits about halve the false positives, so a lookup reads about 1 / bucketCount of the rows.
         int bitsPerKey = 2 * IntMath.log2(bucketCount, RoundingMode.CEILING);
-        long[] filter = new long[Math.ceilDiv(estimateKeyCount(rowCount) * bitsPerKey, Long.SIZE)];
-        for (int index = 0; index < rowCount; index++) {
+        long[] filter = new long[Math.ceilDiv(keyCount * bitsPerKey, Long.SIZE)];
+        for (int index = 0; index < hashCount; index++) {
             long hash = rowGroupHashes[index];
             filter[BucketFunction.scaleHash(hash, filter.length)] |= HashKeyIndex.selectBits(hash);
         }
@@ -63,14 +60,36 @@ final class HashIndexWriter {
         return index;
     }
 
+    /// Fills `rowGroupHashes` with at least one copy of each hash, and returns their count.
+    private int collectHashes(SortedBatch sorted, RowGroup rowGroup) {
+        int rowCount = rowGroup.to() - rowGroup.from();
+        rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, rowCount);
+        if (rowCount < sorted.batch().getRowCount()) {
+            for (int index = 0; index < rowCount; index++) {
+                rowGroupHashes[index] = hashesByRow[sorted.rowOrder()[rowGroup.from() + index]];
+            }
+            return rowCount;
+        }
+        // In input order, the rows of one key are often adjacent.
+        rowGroupHashes[0] = hashesByRow[0];
+        int count = 1;
+        for (int row = 1; row < rowCount; row++) {
+            long hash = hashesByRow[row];
+            long difference = hash ^ hashesByRow[row - 1];
+            rowGroupHashes[count] = hash;
+            count += (int) ((difference | -difference) >>> 63);
+        }
+        return count;
+    }
+
     /// Linear counting: the share of unset bits in a bitmap of hash prefixes gives the number of distinct hashes.
-    private int estimateKeyCount(int rowCount) {
+    private int estimateKeyCount(int hashCount, int rowCount) {
         int wordCount = Math.ceilDiv(2 * rowCount, Long.SIZE);
         int bitCount = wordCount * Long.SIZE;
         seenPrefixes = ScratchArrays.ensureLength(seenPrefixes, wordCount);
-        for (int index = 0; index < rowCount; index++) {
+        for (int index = 0; index < hashCount; index++) {
             int bit = BucketFunction.scaleHash(rowGroupHashes[index], bitCount);
-            seenPrefixes[bit / Long.SIZE] |= 1L << bit;
+            seenPrefixes[bit >>> 6] |= 1L << bit;
         }
         int setCount = 0;
         for (int word = 0; word < wordCount; word++) {

@@ -7,6 +7,9 @@ sealed interface KeyField {
     /// Shifts each of `keys[from..to)` left by the width and adds the field of row `rows[index]`.
     void appendTo(long[] keys, int[] rows, int from, int to);
 
+    /// Like [#appendTo] for the rows from 0 to `rowCount`, in a loop that the compiler can vectorize.
+    void appendAllRows(long[] keys, int rowCount);
+
     /// Sorts NULL first.
     record NullFlag(boolean[] nulls) implements KeyField {
         @Override
@@ -20,6 +23,13 @@ sealed interface KeyField {
                 keys[index] = (keys[index] << 1) | (nulls[rows[index]] ? 0 : 1);
             }
         }
+
+        @Override
+        public void appendAllRows(long[] keys, int rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                keys[row] = (keys[row] << 1) | (nulls[row] ? 0 : 1);
+            }
+        }
     }
 
     /// The rank of a string among those of its column.
@@ -30,23 +40,42 @@ sealed interface KeyField {
                 keys[index] = (keys[index] << bitWidth) | ranksByRow[rows[index]];
             }
         }
+
+        @Override
+        public void appendAllRows(long[] keys, int rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                keys[row] = (keys[row] << bitWidth) | ranksByRow[row];
+            }
+        }
     }
 
-    /// A value's distance from the column's minimum. A width of 64 is valid only as the first field of a word.
-    record Offset(long[] values, long min, int bitWidth) implements KeyField {
+    /// The bits from `shift` on of a value's distance from the column's minimum. A width of 64 is valid only as the
+    /// first field of a word.
+    record Offset(long[] values, long min, int shift, int bitWidth) implements KeyField {
         static Offset ofSigned(long[] values, int count) {
             ValueRange range = ValueRange.of(values, count);
-            return new Offset(values, range.min(), Long.SIZE - Long.numberOfLeadingZeros(range.getSpan()));
+            return new Offset(values, range.min(), 0, Long.SIZE - Long.numberOfLeadingZeros(range.getSpan()));
         }
 
         static Offset ofUnsigned(long[] values) {
-            return new Offset(values, 0, Long.SIZE);
+            return new Offset(values, 0, 0, Long.SIZE);
+        }
+
+        Offset selectLeadingBits(int bitCount) {
+            return new Offset(values, min, shift + bitWidth - bitCount, bitCount);
         }
 
         @Override
         public void appendTo(long[] keys, int[] rows, int from, int to) {
             for (int index = from; index < to; index++) {
-                keys[index] = (keys[index] << bitWidth) | (values[rows[index]] - min);
+                keys[index] = (keys[index] << bitWidth) | ((values[rows[index]] - min) >>> shift);
+            }
+        }
+
+        @Override
+        public void appendAllRows(long[] keys, int rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                keys[row] = (keys[row] << bitWidth) | ((values[row] - min) >>> shift);
             }
         }
     }

@@ -34,6 +34,14 @@ final class PartitionIndexer {
         long[] values = vector.getValues();
         long microsPerValue = vector.getType().kind() == TypeKind.DATE ? Values.MICROS_PER_DAY : 1;
         boolean hourly = partitioning.unit() == PartitionUnit.HOUR;
+        if (!vector.mayHaveNulls() && batch.getRowCount() > 0) {
+            ValueRange range = ValueRange.of(values, batch.getRowCount());
+            long firstKey = computeKey(partitioning.unit(), range.min() * microsPerValue);
+            if (firstKey == computeKey(partitioning.unit(), range.max() * microsPerValue)) {
+                partitionKeys.add(firstKey);
+                return;
+            }
+        }
         long[] cachedIntervals = new long[CACHE_SIZE];
         int[] cachedIndexes = new int[CACHE_SIZE];
         Arrays.fill(cachedIntervals, Long.MAX_VALUE);

@@ -3,6 +3,7 @@ package io.cinder.storage.segment;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 
 /// Loads a vector into the CPU cache in order, which is several times faster than the random reads of a gather. Java
@@ -10,24 +11,76 @@ import io.cinder.core.batch.StringVector;
 final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;
 
+    /// A larger dictionary would evict the rows from the L2 cache.
+    private static final int MAX_DICTIONARY_BYTES = 512 << 10;
+
     @SuppressWarnings("UnusedVariable") // Without a use of their result, the JIT would remove the reads.
     private long sum;
 
-    void prefetchRows(ColumnVector vector, int rowCount) {
-        sum = switch (vector) {
-            case LongVector longs -> sumWords(longs.getValues(), rowCount);
-            case Int128Vector decimals ->
-                sumWords(decimals.getHighWords(), rowCount) + sumWords(decimals.getLowWords(), rowCount);
-            // Rows of strings are ranked in order before they are gathered.
-            case StringVector _ -> 0;
-        };
+    void prefetchColumn(SortedBatch sorted, int columnIndex) {
+        int rowCount = sorted.batch().getRowCount();
+        ColumnVector vector = sorted.batch().getVector(columnIndex);
+        if (vector.mayHaveNulls()) {
+            prefetchFlags(vector.getNulls(), rowCount);
+        }
+        switch (vector) {
+            case LongVector longs -> prefetchWords(longs.getValues(), rowCount);
+            case Int128Vector decimals -> {
+                prefetchWords(decimals.getHighWords(), rowCount);
+                prefetchWords(decimals.getLowWords(), rowCount);
+            }
+            case StringVector strings -> {
+                prefetchIntegers(sorted.stringRanks().get(columnIndex).rankRows(strings, rowCount), rowCount);
+                StringDictionary dictionary = strings.getDictionary();
+                if (dictionary.getSizeBytes() <= MAX_DICTIONARY_BYTES) {
+                    prefetchIntegers(dictionary.getOffsets(), dictionary.getEntryCount());
+                    prefetchBytes(dictionary.getBytes(), dictionary.getSizeBytes());
+                }
+            }
+        }
     }
 
-    private static long sumWords(long[] words, int count) {
+    /// Reads the start, middle and end of scattered ranges. The cache misses of this short loop overlap.
+    void prefetchRanges(byte[] paddedBytes, int[] starts, int[] lengths, int from, int to) {
+        int total = 0;
+        for (int index = from; index < to; index++) {
+            int start = starts[index];
+            total += paddedBytes[start]
+                    + paddedBytes[start + (lengths[index] >> 1)]
+                    + paddedBytes[start + lengths[index]];
+        }
+        sum += total;
+    }
+
+    void prefetchWords(long[] words, int count) {
         long total = 0;
         for (int index = 0; index < count; index += CACHE_LINE_BYTES / Long.BYTES) {
             total += words[index];
         }
-        return total;
+        sum += total;
+    }
+
+    private void prefetchIntegers(int[] integers, int count) {
+        long total = 0;
+        for (int index = 0; index < count; index += CACHE_LINE_BYTES / Integer.BYTES) {
+            total += integers[index];
+        }
+        sum += total;
+    }
+
+    private void prefetchBytes(byte[] bytes, int count) {
+        long total = 0;
+        for (int index = 0; index < count; index += CACHE_LINE_BYTES) {
+            total += bytes[index];
+        }
+        sum += total;
+    }
+
+    private void prefetchFlags(boolean[] flags, int count) {
+        long total = 0;
+        for (int index = 0; index < count; index += CACHE_LINE_BYTES) {
+            total += flags[index] ? 1 : 0;
+        }
+        sum += total;
     }
 }

@@ -12,6 +12,7 @@ final class RadixSorter {
     private static final int INSERTION_SORT_LIMIT = 48;
 
     private final int[] digitOffsets = new int[MAX_PASS_COUNT << MAX_DIGIT_BITS];
+    private final Prefetcher prefetcher = new Prefetcher();
     private long[] packed = new long[0];
     private long[] spare = new long[0];
     private int[] spareItems = new int[0];
@@ -38,6 +39,7 @@ final class RadixSorter {
         int passCount = Math.ceilDiv(keyBits, maxDigitBits);
         int digitBits = Math.ceilDiv(keyBits, passCount);
         packKeys(keys, from, count, sortedBits, positionBits, digitBits);
+        prefetcher.prefetchWords(spare, count);
         for (int pass = 0; pass < passCount; pass++) {
             sortByDigit(count, positionBits + pass * digitBits, digitBits, pass << digitBits);
         }
@@ -105,15 +107,28 @@ final class RadixSorter {
         }
     }
 
+    /// Only a run with a descent needs sorting, and looking for those mispredicts less than visiting every run.
     private void sortTies(long[] keys, int[] items, int from, int to, long sortedBits) {
-        int start = from;
-        while (start < to) {
-            int end = findRunEnd(keys, start, to, sortedBits);
-            if (end - start > 1) {
-                sortPairs(keys, items, start, end);
+        int descent = findDescent(keys, from, to);
+        while (descent < to) {
+            int start = descent - 1;
+            while (start > from && ((keys[start - 1] ^ keys[descent]) & sortedBits) == 0) {
+                start--;
             }
-            start = end;
+            int end = findRunEnd(keys, descent, to, sortedBits);
+            sortPairs(keys, items, start, end);
+            descent = findDescent(keys, end, to);
         }
+    }
+
+    /// Returns the first index after `from` whose key is below the preceding one, or `to`.
+    private static int findDescent(long[] keys, int from, int to) {
+        for (int index = from + 1; index < to; index++) {
+            if (Long.compareUnsigned(keys[index], keys[index - 1]) < 0) {
+                return index;
+            }
+        }
+        return to;
     }
 
     private static void sortByInsertion(long[] keys, int[] items, int from, int to) {

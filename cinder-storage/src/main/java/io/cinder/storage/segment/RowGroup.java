@@ -3,10 +3,8 @@ package io.cinder.storage.segment;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.StringVector;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 
 /// The rows at positions `from` to `to` of a batch's sort order, and the location of their encoded chunks.
 ///
@@ -47,42 +45,11 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
         while (start < to) {
             int end = start + Math.ceilDiv(to - start, Math.ceilDiv(to - start, maxRowCount));
             if (hasLongStrings) {
-                end = limitStringBytes(sorted, start, end);
+                end = StringByteLimit.findEnd(sorted, start, end);
             }
             rowGroups.add(new RowGroup(start, end, new int[columnCount], new int[columnCount], new int[columnCount]));
             start = end;
         }
         return rowGroups;
-    }
-
-    /// Returns the position after the row with which the distinct strings from `from` on reach the limit, or `to`.
-    private static int limitStringBytes(SortedBatch sorted, int from, int to) {
-        List<IntUnaryOperator> counters = new ArrayList<>();
-        for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
-            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings
-                    && !sorted.hasMergedDictionary().test(columnIndex)) {
-                counters.add(createNewByteCounter(strings, sorted.stringRanks().get(columnIndex)));
-            }
-        }
-        int position = from;
-        for (long sizeBytes = 0; position < to && sizeBytes < MAX_STRING_BYTES; position++) {
-            for (IntUnaryOperator counter : counters) {
-                sizeBytes += counter.applyAsInt(sorted.rowOrder()[position]);
-            }
-        }
-        return position;
-    }
-
-    /// Returns a function from a row to the length of its string, or to 0 if an earlier call had the same string.
-    private static IntUnaryOperator createNewByteCounter(StringVector strings, StringRanks ranks) {
-        var seenRanks = new BitSet();
-        return row -> {
-            int code = strings.getCodes()[row];
-            if (strings.isNull(row) || seenRanks.get(ranks.getRanksByCode()[code])) {
-                return 0;
-            }
-            seenRanks.set(ranks.getRanksByCode()[code]);
-            return strings.getDictionary().getLength(code);
-        };
     }
 }

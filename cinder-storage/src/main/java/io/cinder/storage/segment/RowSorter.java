@@ -23,7 +23,7 @@ final class RowSorter {
 
     /// Sorts by `leadingFields`, then by the sort key of `schema`, whose columns are the first ones of `batch`.
     ///
-    /// @param rowOrder starts with `rowCount` row indexes of `batch`, which are sorted in place
+    /// @param rowOrder starts with `rowCount` ascending row indexes of `batch`, which are sorted in place
     SortedBatch sortRows(
             TableSchema schema,
             ColumnBatch batch,
@@ -36,10 +36,10 @@ final class RowSorter {
         for (int columnId : schema.sortColumnIds()) {
             addKeyFields(batch, schema.getColumnIndex(columnId), fields);
         }
-        keys = ScratchArrays.ensureLength(keys, rowCount);
-
         fields.removeIf(field -> field.bitWidth() == 0);
-        sortRange(fields, 0, rowOrder, 0, rowCount);
+        int wordEnd = findWordEnd(fields, 0);
+        computeFirstWords(selectFirstWordFields(fields, wordEnd), batch.getRowCount(), rowOrder, rowCount);
+        sortRange(fields, wordEnd, rowOrder, 0, rowCount);
         return new SortedBatch(batch, rowOrder, stringRanks, hasMergedDictionary);
     }
 
@@ -92,21 +92,55 @@ final class RowSorter {
         return values;
     }
 
-    private void sortRange(List<KeyField> fields, int firstField, int[] rowOrder, int from, int to) {
-        Arrays.fill(keys, from, to, 0);
-        int nextField = firstField;
+    /// Returns the end of the fields from `firstField` on that fit one word.
+    private static int findWordEnd(List<KeyField> fields, int firstField) {
+        int end = firstField;
         int freeBits = Long.SIZE;
-        while (nextField < fields.size() && fields.get(nextField).bitWidth() <= freeBits) {
-            KeyField field = fields.get(nextField++);
-            field.appendTo(keys, rowOrder, from, to);
-            freeBits -= field.bitWidth();
+        while (end < fields.size() && fields.get(end).bitWidth() <= freeBits) {
+            freeBits -= fields.get(end++).bitWidth();
         }
+        return end;
+    }
+
+    /// Fills the free bits of the first word with the leading bits of the next field, which leaves few ties.
+    private static List<KeyField> selectFirstWordFields(List<KeyField> fields, int wordEnd) {
+        List<KeyField> selected = new ArrayList<>(fields.subList(0, wordEnd));
+        if (wordEnd < fields.size() && fields.get(wordEnd) instanceof KeyField.Offset next) {
+            int freeBits =
+                    Long.SIZE - selected.stream().mapToInt(KeyField::bitWidth).sum();
+            if (freeBits > 0) {
+                selected.add(next.selectLeadingBits(freeBits));
+            }
+        }
+        return selected;
+    }
+
+    private void computeFirstWords(List<KeyField> fields, int batchRowCount, int[] rows, int rowCount) {
+        keys = ScratchArrays.ensureLength(keys, batchRowCount);
+        Arrays.fill(keys, 0, batchRowCount, 0);
+        for (KeyField field : fields) {
+            field.appendAllRows(keys, batchRowCount);
+        }
+        if (rowCount < batchRowCount) {
+            for (int index = 0; index < rowCount; index++) {
+                keys[index] = keys[rows[index]];
+            }
+        }
+    }
+
+    /// Sorts by `keys`, and then by the fields from `nextField` on.
+    private void sortRange(List<KeyField> fields, int nextField, int[] rowOrder, int from, int to) {
         radixSorter.sortPairs(keys, rowOrder, from, to);
         int start = from;
         while (nextField < fields.size() && start < to) {
             int end = RadixSorter.findRunEnd(keys, start, to, -1L);
             if (end - start > 1) {
-                sortRange(fields, nextField, rowOrder, start, end);
+                int wordEnd = findWordEnd(fields, nextField);
+                Arrays.fill(keys, start, end, 0);
+                for (int field = nextField; field < wordEnd; field++) {
+                    fields.get(field).appendTo(keys, rowOrder, start, end);
+                }
+                sortRange(fields, wordEnd, rowOrder, start, end);
             }
             start = end;
         }

@@ -15,6 +15,7 @@ final class SegmentWriter {
     private final ByteWriter rowGroupIndex = new ByteWriter();
     private final ByteWriter keyBounds = new ByteWriter();
     private final HashIndexWriter hashIndex = new HashIndexWriter();
+    private final Prefetcher prefetcher = new Prefetcher();
     private long rowCount;
     private int rowGroupCount;
     private long maxRowGroupBytes;
@@ -30,12 +31,10 @@ final class SegmentWriter {
     /// @param columnLoader receives the index of each column before its vector is read; the sort and hash columns
     ///     are loaded already
     void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
-        if (needsHashIndex(schema)) {
-            hashIndex.hashRows(schema, sorted);
-        }
         chunks.setPosition(0);
         for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
             columnLoader.accept(columnIndex);
+            prefetcher.prefetchColumn(sorted, columnIndex);
             for (RowGroup rowGroup : rowGroups) {
                 int offset = chunks.getPosition();
                 rowGroup.stringSizes()[columnIndex] =
@@ -43,6 +42,10 @@ final class SegmentWriter {
                 rowGroup.chunkOffsets()[columnIndex] = offset;
                 rowGroup.chunkLengths()[columnIndex] = chunks.getPosition() - offset;
             }
+        }
+        // Last, so that the hashes are still in the CPU cache when the row groups gather them.
+        if (needsHashIndex(schema)) {
+            hashIndex.hashRows(schema, sorted);
         }
     }
 

@@ -1,7 +1,9 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.VectorClasses;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -49,19 +51,22 @@ final class VectorBitPacker {
         for (int index = 0; index < count; index += LANE_COUNT) {
             IntVector offsets = lanes.add(lanes)
                     .selectFrom(
-                            LongVector.fromArray(LONGS, values, index).reinterpretAsInts(),
-                            LongVector.fromArray(LONGS, values, index + LANE_COUNT / 2)
-                                    .reinterpretAsInts())
+                            VectorClasses.LONGS
+                                    .cast(LongVector.fromArray(LONGS, values, index))
+                                    .reinterpretShape(INTEGERS, 0),
+                            VectorClasses.LONGS
+                                    .cast(LongVector.fromArray(LONGS, values, index + LANE_COUNT / 2))
+                                    .reinterpretShape(INTEGERS, 0))
                     .sub((int) base);
             IntVector windows = offsets.or(lanes.add(1).selectFrom(offsets).mul(factors1));
             windows = windows.or(lanes.add(2).selectFrom(windows).mul(factors2));
             windows = windows.or(lanes.add(4).selectFrom(windows).mul(factors4));
             windows = windows.or(lanes.add(8).selectFrom(windows).mul(factors8));
-            firstLanes
+            IntVector words = firstLanes
                     .selectFrom(offsets)
                     .lanewise(VectorOperators.LSHR, skippedBits)
-                    .or(firstLanes.add(1).selectFrom(windows).mul(windowFactors))
-                    .reinterpretAsBytes()
+                    .or(firstLanes.add(1).selectFrom(windows).mul(windowFactors));
+            ((ByteVector) VectorClasses.INTEGERS.cast(words).reinterpretShape(ByteVector.SPECIES_PREFERRED, 0))
                     .intoArray(bytes, position + (index >> 3) * bitWidth);
         }
     }

@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.VectorClasses;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -52,9 +53,10 @@ final class VectorBitUnpacker {
         long mask = (1L << bitWidth) - 1;
         for (int index = 0; index < endIndex; index += LONGS.length()) {
             int bitOffset = index * bitWidth;
-            words.selectFrom(ByteVector.fromArray(BYTES, bytes, position + (bitOffset >>> 3))
-                            .reinterpretAsInts())
-                    .reinterpretAsLongs()
+            ByteVector packed =
+                    VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, bytes, position + (bitOffset >>> 3)));
+            IntVector wordPairs = words.selectFrom(packed.reinterpretShape(INTEGERS, 0));
+            ((LongVector) VectorClasses.INTEGERS.cast(wordPairs).reinterpretShape(LONGS, 0))
                     .lanewise(VectorOperators.LSHR, shifts.add(bitOffset & 7))
                     .and(mask)
                     .add(base)
