@@ -15,6 +15,7 @@ import io.cinder.format.convert.StringInterner;
 import io.cinder.format.value.InvalidValueException;
 import io.cinder.format.value.ValueCaster;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /// Converts the values of one Parquet column chunk into vectors. Not thread-safe.
@@ -24,6 +25,9 @@ final class ColumnChunkReader {
         void rejectValue(int row, Column column, @Nullable Object value, String cause);
     }
 
+    /// Bounds the memory, and the cost per batch, of a large dictionary.
+    private static final int MAX_KNOWN_CODE_COUNT = 1 << 15;
+
     private final PageStream pages;
     private final PhysicalValues values;
     private final SourceType sourceType;
@@ -31,6 +35,8 @@ final class ColumnChunkReader {
     private final ValueCaster caster;
     private final IntegerScaling scaling;
     private final StringInterner interner = new StringInterner();
+    /// By index in the chunk's dictionary, the string's code in the current batch plus one, or 0.
+    private int[] knownCodes = new int[0];
     private byte[] paddedText = new byte[0];
     private PageDecoder.@Nullable DecodedPage currentPage;
     private int pageIndex;
@@ -48,6 +54,7 @@ final class ColumnChunkReader {
     void startBatch(ColumnVector emptyVector, int maxRowCount) {
         if (emptyVector instanceof StringVector strings) {
             interner.reset(strings.getDictionary(), maxRowCount);
+            Arrays.fill(knownCodes, 0);
         }
     }
 
@@ -71,16 +78,56 @@ final class ColumnChunkReader {
         values.decodeRows(page, pageIndex, count);
         Object array = values.getArray();
         int[] definitionLevels = page.definitionLevels();
+        boolean isStored =
+                vector instanceof LongVector longs && storeIntegers(array, count, longs.getValues(), firstRow);
+        if (isStored && definitionLevels == null) {
+            return;
+        }
+        int[] dictionaryIndexes = values.getDictionaryIndexes();
         for (int index = 0, row = firstRow; index < count; index++, row++) {
             if (definitionLevels == null || definitionLevels[pageIndex + index] != 0) {
+                if (isStored || (dictionaryIndexes != null && storeKnownCode(dictionaryIndexes[index], vector, row))) {
+                    continue;
+                }
                 if (!storeDirectly(array, index, vector, row)) {
                     castValue(index, vector, row, handler);
+                } else if (dictionaryIndexes != null) {
+                    rememberCode(dictionaryIndexes[index], ((StringVector) vector).getCodes()[row]);
                 }
             } else if (column.nullable()) {
                 vector.setNull(row);
             } else {
                 handler.rejectValue(row, column, null, "the value is NULL, but the column is NOT NULL");
             }
+        }
+    }
+
+    /// Returns whether `array` holds integers that all fit, including the arbitrary ones of NULL rows.
+    private boolean storeIntegers(Object array, int count, long[] target, int firstRow) {
+        if (array instanceof long[] longs) {
+            System.arraycopy(longs, 0, target, firstRow, count);
+        } else if (array instanceof int[] ints) {
+            for (int index = 0; index < count; index++) {
+                target[firstRow + index] = ints[index];
+            }
+        } else {
+            return false;
+        }
+        return scaling.scaleValues(target, firstRow, firstRow + count);
+    }
+
+    private boolean storeKnownCode(int dictionaryIndex, ColumnVector vector, int row) {
+        if (Integer.compareUnsigned(dictionaryIndex, knownCodes.length) >= 0 || knownCodes[dictionaryIndex] == 0) {
+            return false;
+        }
+        ((StringVector) vector).getCodes()[row] = knownCodes[dictionaryIndex] - 1;
+        return true;
+    }
+
+    private void rememberCode(int dictionaryIndex, int code) {
+        if (dictionaryIndex < MAX_KNOWN_CODE_COUNT) {
+            knownCodes = Ints.ensureCapacity(knownCodes, dictionaryIndex + 1, dictionaryIndex / 2);
+            knownCodes[dictionaryIndex] = code + 1;
         }
     }
 

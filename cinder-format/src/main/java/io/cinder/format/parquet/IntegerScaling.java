@@ -56,6 +56,17 @@ record IntegerScaling(long minSource, long maxSource, long step, long multiplier
         return divisor == 1 ? value * multiplier : value / divisor;
     }
 
+    /// Scales a range in place. Returns false, and leaves it undefined, unless all its values are accepted.
+    boolean scaleValues(long[] values, int from, int to) {
+        for (int index = from; index < to; index++) {
+            if (!acceptsValue(values[index])) {
+                return false;
+            }
+            values[index] = scaleValue(values[index]);
+        }
+        return true;
+    }
+
     private static IntegerScaling ofNumber(SourceType source, DataType target, long maxMagnitude) {
         return ofRange(source, target, target.scale(), -maxMagnitude, maxMagnitude);
     }

@@ -83,6 +83,9 @@ final class PageStream {
             var page = new DataPage(
                     header, headerBytes, consumeBytes(Math.addExact(headerBytes, header.compressedPageSize())));
             if (header.type() == PageType.DICTIONARY_PAGE) {
+                if (dictionary != null) {
+                    throw new IOException("column " + schema.name() + " has two dictionary pages in one row group");
+                }
                 byte[] bytes = decompressBody(page);
                 dictionary = Dictionary.parse(bytes, bytes.length, valueCount, schema.type(), schema.typeLength());
             } else if (valueCount > 0) {

@@ -19,6 +19,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.format.ParsedInput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,21 @@ class PageStreamTest {
                 .addDictionaryPage(1, value)
                 .addDataPage(4, RLE_DICTIONARY, bitWidth, encodeRun(3, 0)));
         assertRefused(complete.addDataPage(4, RLE_DICTIONARY, bitWidth));
+    }
+
+    @Test
+    void readsOneDictionaryInSeveralBatchesAndRefusesASecond() throws IOException {
+        byte[] bitWidth = {1};
+        var file = new ParquetFileBuilder(BYTE_ARRAY).addDictionaryPage(2, encodeText("0"), encodeText("1"));
+        List<Object> expected = new ArrayList<>();
+        for (int page = 0; page < 5_000; page++) {
+            file.addDataPage(60, RLE_DICTIONARY, bitWidth, encodeRun(60, page % 2));
+            expected.addAll(Collections.nCopies(60, Integer.toString(page % 2)));
+        }
+        assertThat(readValues(file)).isEqualTo(expected);
+
+        assertRefused(
+                file.addDictionaryPage(1, encodeText("2")).addDataPage(1, RLE_DICTIONARY, bitWidth, encodeRun(1, 0)));
     }
 
     @Test
