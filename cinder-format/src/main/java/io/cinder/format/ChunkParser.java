@@ -63,6 +63,7 @@ public final class ChunkParser {
             try {
                 checkMessageEncoding(plan.getOptions(), buffer, start, end);
                 builder.addRecords(ByteOrderMarks.skipMarks(buffer, start, end), end);
+                index += builder.addSimilarMessages(offsets, index, messageCount);
             } catch (MalformedRecordException exception) {
                 builder.discardRowsFrom(start);
                 builder.getRejections()

@@ -17,12 +17,12 @@ final class LineCounter {
         countedEnd = chunk.start();
     }
 
-    /// Counts beyond the block that follows `offset`. This short loop brings the bytes into the CPU cache faster than
+    /// Counts the block that follows `offset`. This short loop brings the bytes into the CPU cache faster than
     /// a tokenizer's loop would.
     void countAhead(int offset) {
         // A longer delimiter could straddle the end of the counted range.
         if (lineDelimiter.length == 1) {
-            findLine(Math.min(offset + 2 * Tokenizer.BLOCK_BYTES, chunk.end()));
+            findLine(Math.min(offset + Tokenizer.MAX_BLOCK_BYTES, chunk.end()));
         }
     }
 

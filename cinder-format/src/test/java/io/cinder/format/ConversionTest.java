@@ -10,6 +10,10 @@ import com.google.common.base.Utf8;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.format.value.InvalidValueException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +98,41 @@ class ConversionTest {
                         .filter(text -> Utf8.encodedLength(text) <= maxLengthBytes)
                         .map(text -> text.equals("\\N") ? null : text)
                         .toList());
+    }
+
+    @Test
+    void readsEveryDayOfFourCenturiesWithEveryFractionLength() {
+        var random = new Random(1);
+        List<List<Object>> expected = new ArrayList<>();
+        var input = new StringBuilder();
+        LocalDate.of(1799, 1, 1).datesUntil(LocalDate.of(2201, 1, 1)).forEach(date -> {
+            LocalDateTime time = date.atStartOfDay().plusSeconds(random.nextInt(86_400));
+            String fraction = ("." + random.nextInt(1_000_000) + "00000").substring(0, random.nextInt(2, 8));
+            String text = DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+            input.append(date + "," + text + "," + text.replace('T', ' ') + fraction + "\n");
+            expected.add(List.of(date, time, LocalDateTime.parse(text + fraction)));
+        });
+        InputPlan plan = createPlan(createColumns(DataType.DATE, DataType.ofDateTime(0), DataType.DATETIME));
+
+        assertThat(ParsedInput.parse(plan, input.toString()).getValidRows()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 6})
+    void agreesWithTheCasterOnEveryChangeOfOneByteInATimestamp(int scale) {
+        DataType type = DataType.ofDateTime(scale);
+        InputPlan plan = createPlan(createColumns(type));
+        String valid = "2027-11-30 23:50:50.123456".substring(0, scale == 0 ? 19 : 20 + scale);
+        for (int index = 0; index <= valid.length(); index++) {
+            for (char value : "0123469/:;-. Tx\u00e9".toCharArray()) {
+                String text = valid.substring(0, index) + value + valid.substring(Math.min(index + 1, valid.length()));
+                Object expected = castOrNull(plan, type, text.strip());
+
+                assertThat(ParsedInput.parse(plan, text).rows())
+                        .as(text)
+                        .isEqualTo(expected == null ? List.of() : List.of(List.of(expected)));
+            }
+        }
     }
 
     @Test

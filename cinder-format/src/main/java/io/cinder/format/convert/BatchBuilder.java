@@ -71,15 +71,15 @@ public final class BatchBuilder {
         tokenizer.setInput(source.buffer(), start, end);
         while (tokenizer.hasRemaining()) {
             tokenizer.readRecords();
-            if (table.isFull()) {
-                convertBlock();
-            }
-            if (rowCount >= maxRowCount) {
-                finishBatch();
-                onBatchFull.run();
-                startBatch();
-            }
+            flushIfFull();
         }
+    }
+
+    /// See [Tokenizer#readSimilarMessages].
+    public int addSimilarMessages(int[] offsets, int lastIndex, int messageCount) {
+        int addedCount = tokenizer.readSimilarMessages(offsets, lastIndex, messageCount);
+        flushIfFull();
+        return addedCount;
     }
 
     /// Removes the rows whose records start at or after `offset`, without counting them as rejected.
@@ -109,6 +109,17 @@ public final class BatchBuilder {
         }
     }
 
+    private void flushIfFull() {
+        if (table.isFull()) {
+            convertBlock();
+        }
+        if (rowCount >= maxRowCount) {
+            finishBatch();
+            onBatchFull.run();
+            startBatch();
+        }
+    }
+
     private void startBatch() {
         table.clear(tokenizer.getMapping().fieldCount());
         batch.clear();
@@ -126,7 +137,7 @@ public final class BatchBuilder {
         if (writers.isEmpty()) {
             createWriters(estimateRowCount());
         }
-        batch.ensureCapacity(rowCount + blockRowCount);
+        batch.ensureCapacity(rowCount + blockRowCount + FieldWords.PADDING_ROW_COUNT);
         int[] rowOffsets = workspace.reserveRowOffsets(rowCount + blockRowCount);
         for (int row = 0; row < blockRowCount; row++) {
             rowOffsets[rowCount + row] = table.getRowOffset(row);
@@ -175,23 +186,24 @@ public final class BatchBuilder {
                     "Vector of type=%s for column=%s",
                     vector.getType(),
                     column);
-            FastConverter converter = createConverter(vector, expectedRowCount);
+            NullRule nullRule = NullRule.of(column, vector, tokenizer);
+            FastConverter converter = createConverter(nullRule, expectedRowCount);
             // A converter defers fractions beyond its scale by itself.
             if (caster.syntax().groupingCheck().appliesTo(column.type())
                     && !GroupingCheck.SMALL_SCALES.appliesTo(column.type())) {
                 converter = new GroupingFilter(converter);
             }
-            writers.add(new ColumnWriter(column, vector, converter, caster, tokenizer));
+            writers.add(new ColumnWriter(column, nullRule, converter, caster, tokenizer));
         }
     }
 
-    private FastConverter createConverter(ColumnVector vector, int expectedRowCount) {
+    private FastConverter createConverter(NullRule nullRule, int expectedRowCount) {
         char separator = caster.syntax().decimalSeparator();
-        return switch (vector) {
+        return switch (nullRule.vector()) {
             case StringVector strings -> {
                 StringInterner interner = workspace.getInterner(internerCount++);
                 interner.reset(strings.getDictionary(), expectedRowCount);
-                yield new StringConverter(strings, interner, workspace.getStringKernel());
+                yield new StringConverter(strings, nullRule, interner, workspace.getStringKernel());
             }
             case Int128Vector decimals -> new WideDecimalConverter(decimals, separator);
             case LongVector longs ->
@@ -199,8 +211,9 @@ public final class BatchBuilder {
                     case BOOLEAN -> new BooleanConverter(longs);
                     case FLOAT, DOUBLE -> new FloatingPointConverter(longs, separator);
 
-                    case DATE, DATETIME -> new DateTimeConverter(longs, caster.timeZone());
-                    default -> new NumberConverter(longs, separator, workspace.getNumberKernel());
+                    case DATE, DATETIME ->
+                        new DateTimeConverter(longs, nullRule, caster.timeZone(), workspace.getDateTimeKernel());
+                    default -> new NumberConverter(longs, nullRule, separator, workspace.getNumberKernel());
                 };
         };
     }

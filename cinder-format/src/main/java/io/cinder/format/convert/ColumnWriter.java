@@ -22,6 +22,7 @@ final class ColumnWriter {
 
     private final Column column;
     private final ColumnVector vector;
+    private final NullRule nullRule;
     private final FastConverter converter;
     private final ValueCaster caster;
     private final ValueCaster literalCaster;
@@ -29,9 +30,10 @@ final class ColumnWriter {
     private final DefaultWriter defaultWriter;
     private byte[] unescapedBytes = new byte[0];
 
-    ColumnWriter(Column column, ColumnVector vector, FastConverter converter, ValueCaster caster, Tokenizer tokenizer) {
+    ColumnWriter(Column column, NullRule nullRule, FastConverter converter, ValueCaster caster, Tokenizer tokenizer) {
         this.column = column;
-        this.vector = vector;
+        this.vector = nullRule.vector();
+        this.nullRule = nullRule;
         this.converter = converter;
         this.caster = caster;
         this.literalCaster = new ValueCaster(caster.syntax().withoutGroupingCheck(), caster.timeZone());
@@ -62,17 +64,10 @@ final class ColumnWriter {
 
     /// Handles the deferred rows that are plainly NULL, and returns the number of those that remain.
     private int writeNulls(FieldBlock block, int deferredCount) {
-        boolean emptyIsNull = tokenizer.isBlankNull();
-        boolean missingIsNull = column.defaultValue() == null;
         int remainingCount = 0;
         for (int index = 0; index < deferredCount; index++) {
             int row = block.deferredRows()[index];
-            int start = block.getStart(row);
-            int end = block.getEnd(row);
-            boolean isNull = end < 0
-                    ? end == FieldTable.NULL || (end == FieldTable.MISSING && missingIsNull)
-                    : FieldTable.isNullMarker(block.buffer(), start, end) || (end == start && emptyIsNull);
-            if (isNull) {
+            if (nullRule.isNull(block.buffer(), block.getStart(row), block.getEnd(row))) {
                 vector.setNull(block.firstRow() + row);
             } else {
                 block.deferredRows()[remainingCount++] = row;

@@ -13,29 +13,35 @@ import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
 /// Converts `yyyy-MM-dd` to DATE, and `yyyy-MM-dd HH:mm:ss[.fraction][Z|+HH:mm]`, also with a `T`, to DATETIME.
 final class DateTimeConverter implements FastConverter {
     private static final long INVALID = Long.MIN_VALUE;
-    private static final int DATE_LENGTH = "yyyy-MM-dd".length();
-    private static final int DATETIME_LENGTH = "yyyy-MM-dd HH:mm:ss".length();
+    static final int DATE_LENGTH = "yyyy-MM-dd".length();
+    static final int DATETIME_LENGTH = "yyyy-MM-dd HH:mm:ss".length();
     private static final int OFFSET_LENGTH = "+HH:mm".length();
     private static final int MAX_OFFSET_HOURS = 17;
-    private static final long TIME_TEMPLATE = Words.readWord("00:00:00".getBytes(UTF_8), 0);
-    private static final long COLON_BYTES = 0x0000_FF00_00FF_0000L;
+    static final long TIME_TEMPLATE = Words.readWord("00:00:00".getBytes(UTF_8), 0);
+    static final long COLON_BYTES = 0x0000_FF00_00FF_0000L;
 
     private final LongVector vector;
+    private final NullRule nullRule;
     private final ZoneId timeZone;
     private final boolean hasTime;
     private final long resolutionNanos;
+    private @Nullable DateTimeKernel kernel;
 
     // Adjacent rows mostly have the same date, so the last one is kept, as its first and its last eight bytes.
     private long lastDateHead;
     private long lastDateTail;
     private long lastEpochDay = INVALID;
 
-    DateTimeConverter(LongVector vector, ZoneId timeZone) {
+    /// @param kernel null without the Vector API
+    DateTimeConverter(LongVector vector, NullRule nullRule, ZoneId timeZone, @Nullable DateTimeKernel kernel) {
         this.vector = vector;
+        this.nullRule = nullRule;
+        this.kernel = kernel;
         this.timeZone = timeZone;
         this.hasTime = vector.getType().kind() == TypeKind.DATETIME;
         this.resolutionNanos = Digits.getPowerOfTen(9 - vector.getType().scale());
@@ -43,24 +49,43 @@ final class DateTimeConverter implements FastConverter {
 
     @Override
     public int convertFields(FieldBlock block) {
+        if (kernel == null) {
+            return convertEachField(block);
+        }
+        int deferredCount = kernel.parseFields(block, vector.getValues(), nullRule, vector.getType());
+        if (deferredCount > block.rowCount() / 2) {
+            // The input has a spelling that only the scalar loop reads, such as a UTC offset.
+            kernel = null;
+        }
+        return deferredCount;
+    }
+
+    @Override
+    public boolean convertDeferredField(FieldBlock block, int row) {
+        long value = parseValue(block.buffer(), block.getStart(row), block.getEnd(row));
+        vector.getValues()[block.firstRow() + row] = value;
+        return value != INVALID;
+    }
+
+    private int convertEachField(FieldBlock block) {
         byte[] buffer = block.buffer();
         long[] values = vector.getValues();
         int deferredCount = 0;
         for (int row = 0; row < block.rowCount(); row++) {
-            int start = block.getStart(row);
-            int end = block.getEnd(row);
-            long value = INVALID;
-            if (hasTime && end - start >= DATETIME_LENGTH) {
-                value = parseEpochMicros(buffer, start, end);
-            } else if (!hasTime && end - start == DATE_LENGTH) {
-                value = getEpochDay(buffer, start);
-            }
+            long value = parseValue(buffer, block.getStart(row), block.getEnd(row));
             values[block.firstRow() + row] = value;
             if (value == INVALID) {
                 block.deferredRows()[deferredCount++] = row;
             }
         }
         return deferredCount;
+    }
+
+    private long parseValue(byte[] buffer, int start, int end) {
+        if (hasTime) {
+            return end - start >= DATETIME_LENGTH ? parseEpochMicros(buffer, start, end) : INVALID;
+        }
+        return end - start == DATE_LENGTH ? getEpochDay(buffer, start) : INVALID;
     }
 
     private long getEpochDay(byte[] buffer, int start) {

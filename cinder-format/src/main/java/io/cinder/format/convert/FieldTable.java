@@ -2,30 +2,42 @@ package io.cinder.format.convert;
 
 import com.google.common.primitives.Ints;
 import io.cinder.format.scan.ByteMasks;
+import io.cinder.format.scan.IndexScratch;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// The byte ranges of the fields of a block of rows. Reused from block to block; not thread-safe.
 ///
 /// A field is two adjacent elements of `bounds`: the offset before its first byte, and its end. In the *paired* layout
 /// each field has its own two. In the *indexed* layout `bounds` lists the delimiters, so that the end of one field is
-/// the offset before the next, and a delimiter index serves as the table without a copy.
+/// the offset before the next, and a delimiter index serves as the table without a copy. In the *mapped*
+/// layout a row has two elements for each value of its record, and each field is one of those values.
 ///
 /// A negative end marks a field that the fast loops must not read: [#NULL], [#MISSING], or the negated end of a field
 /// with escape sequences. Buffers are padded, so no real end is 1 or 2.
 public final class FieldTable {
     public static final int NULL = -1;
     public static final int MISSING = -2;
+    /// The differences between the end and the start of those two. No other field has them.
+    static final int NULL_LENGTH = -2;
+    static final int MISSING_LENGTH = -1;
+    /// The start of every [#NULL] field.
+    public static final int NULL_START = NULL - NULL_LENGTH;
     /// Equals no byte.
     public static final int NO_QUOTE = 256;
 
-    /// An index of a block that holds only delimiters fits, with the slack that unrolled writes need.
-    static final int BLOCK_BOUND_COUNT = Tokenizer.BLOCK_BYTES + 2 * ByteMasks.BLOCK_BYTES;
-    private static final int MAX_PAIRED_ROW_COUNT = 256;
+    /// Limits the paired rows of a wide table.
+    static final int BLOCK_BOUND_COUNT = 32 << 10;
+    public static final int MAX_PAIRED_ROW_COUNT = 256;
 
+    private static final int[] MISSING_BOUNDS = {MISSING, MISSING};
+
+    private final IndexScratch scratch = new IndexScratch();
     private int[] bounds;
     private final int[] rowOffsets = new int[MAX_PAIRED_ROW_COUNT];
     private int[] unquotedBounds = new int[0];
     private boolean indexed;
+    private int @Nullable [] firstIndexByField;
     private int quote;
     private int fieldCount;
     private int rowStride;
@@ -44,6 +56,7 @@ public final class FieldTable {
     public void clear(int fieldCount) {
         this.fieldCount = fieldCount;
         indexed = false;
+        firstIndexByField = null;
         quote = NO_QUOTE;
         rowStride = 2 * fieldCount;
         rowCount = 0;
@@ -63,8 +76,34 @@ public final class FieldTable {
         indexed = true;
     }
 
+    /// Selects the mapped layout, after the caller has written the bounds and offsets of the rows.
+    ///
+    /// @param firstIndexByField the index in [#getBounds] of each field of the first row, or [#MISSING]
+    public void setMappedRows(int rowCount, int[] firstIndexByField, int rowStride) {
+        this.rowCount = rowCount;
+        this.firstIndexByField = firstIndexByField;
+        this.rowStride = rowStride;
+    }
+
+    public void setRowOffset(int row, int offset) {
+        rowOffsets[row] = offset;
+    }
+
+    /// Returns [#getBounds], with room for `count` elements and the slack that vector stores need.
+    public int[] reserveBounds(int count) {
+        bounds = Ints.ensureCapacity(bounds, count + ByteMasks.BLOCK_BYTES, count / 4);
+        return bounds;
+    }
+
+    public IndexScratch getScratch() {
+        return scratch;
+    }
+
     public boolean isFull() {
-        return indexed || rowCount == MAX_PAIRED_ROW_COUNT || (rowCount + 1) * rowStride > bounds.length;
+        return indexed
+                || firstIndexByField != null
+                || rowCount == MAX_PAIRED_ROW_COUNT
+                || (rowCount + 1) * rowStride > Math.max(rowStride, BLOCK_BOUND_COUNT);
     }
 
     /// Marks the fields of the next row as missing, from `firstField` on.
@@ -75,7 +114,7 @@ public final class FieldTable {
     /// Sets a field of the next row. `end` may be negative, as the class comment describes.
     public void setField(int field, int start, int end) {
         int index = rowCount * rowStride + 2 * field;
-        bounds[index] = start - 1;
+        bounds[index] = (end == NULL ? NULL_START : start) - 1;
         bounds[index + 1] = end;
     }
 
@@ -107,6 +146,12 @@ public final class FieldTable {
 
     /// Returns one field of all rows. The result is valid until the next call.
     FieldBlock selectField(int field, byte[] buffer, int firstRow, int[] deferredRows) {
+        if (firstIndexByField != null) {
+            return firstIndexByField[field] == MISSING
+                    ? new FieldBlock(buffer, MISSING_BOUNDS, 0, 0, rowCount, firstRow, deferredRows)
+                    : new FieldBlock(
+                            buffer, bounds, firstIndexByField[field], rowStride, rowCount, firstRow, deferredRows);
+        }
         if (quote == NO_QUOTE) {
             return new FieldBlock(
                     buffer, bounds, indexed ? field : 2 * field, rowStride, rowCount, firstRow, deferredRows);

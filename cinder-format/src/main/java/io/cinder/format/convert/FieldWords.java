@@ -1,23 +1,43 @@
 package io.cinder.format.convert;
 
 import io.cinder.core.batch.Words;
+import io.cinder.format.scan.ByteMasks;
+import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
-/// Copies the lengths and words of a block's fields into arrays, from which vector kernels load one field per lane.
+/// The lengths and words of one *step* of a block's fields, in arrays from which vector kernels load one field per
+/// lane. All kernels share one instance; not thread-safe.
 ///
 /// A field with a negative end gets a negative length and arbitrary words.
 final class FieldWords {
     /// The arrays of one step stay in the L1 cache.
     static final int STEP_ROW_COUNT = 512;
 
-    private FieldWords() {}
+    /// Kernels store whole vectors, so their target needs this many elements after its rows.
+    static final int PADDING_ROW_COUNT = 32;
+
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+    private static final int LANE_COUNT = SPECIES.length();
+
+    final long[] lengths = allocateArray();
+    /// The first or the last word of each field. A kernel keeps the bytes of a field of up to 8 bytes.
+    final long[] words = allocateArray();
+    final long[] secondWords = allocateArray();
+    /// A kernel stores 0 for each field that it converted.
+    final long[] failures = allocateArray();
+
+    private boolean hasTrailingWords;
 
     static long[] allocateArray() {
         return new long[STEP_ROW_COUNT];
     }
 
-    /// Copies the two words at each field's start.
-    static void gatherLeadingWords(
-            FieldBlock block, int firstRow, int count, long[] lengths, long[] heads, long[] tails) {
+    /// Copies the lengths, and the two words at each field's start.
+    void gatherLeadingWords(FieldBlock block, int firstRow, int count) {
+        hasTrailingWords = false;
         byte[] buffer = block.buffer();
         int[] bounds = block.bounds();
         int rowStride = block.rowStride();
@@ -25,14 +45,14 @@ final class FieldWords {
             int start = bounds[index] + 1;
             int length = bounds[index + 1] - start;
             lengths[row] = length;
-            heads[row] = Words.readWord(buffer, clampOffset(start));
-            tails[row] = Words.readWord(buffer, clampOffset(start) + Long.BYTES);
+            words[row] = Words.readWord(buffer, clampOffset(start));
+            secondWords[row] = Words.readWord(buffer, clampOffset(start) + Long.BYTES);
         }
     }
 
-    /// Copies the word that starts `distance` bytes before each field's end.
-    static void gatherTrailingWords(
-            FieldBlock block, int firstRow, int count, int distance, long[] lengths, long[] words) {
+    /// Copies the lengths, and the word before each field's end.
+    void gatherTrailingWords(FieldBlock block, int firstRow, int count) {
+        hasTrailingWords = true;
         byte[] buffer = block.buffer();
         int[] bounds = block.bounds();
         int rowStride = block.rowStride();
@@ -41,8 +61,112 @@ final class FieldWords {
             int end = bounds[index + 1];
             int length = end - start;
             lengths[row] = length;
-            words[row] = Words.readWord(buffer, clampOffset(end - distance));
+            words[row] = Words.readWord(buffer, clampOffset(end - Long.BYTES));
         }
+    }
+
+    /// Copies the word that starts `distance` bytes after each field's start.
+    static void gatherAfterStarts(FieldBlock block, int firstRow, int count, int distance, long[] target) {
+        gatherWords(block, block.firstIndex() + firstRow * block.rowStride(), count, distance + 1, target);
+    }
+
+    /// Copies the word that starts `distance` bytes before each field's end.
+    static void gatherBeforeEnds(FieldBlock block, int firstRow, int count, int distance, long[] target) {
+        gatherWords(block, block.firstIndex() + firstRow * block.rowStride() + 1, count, -distance, target);
+    }
+
+    boolean hasLongerField(int count, int lengthBytes) {
+        long matches = 0;
+        for (int row = 0; row < count && matches == 0; row += LANE_COUNT) {
+            matches = LongVector.fromArray(SPECIES, lengths, row)
+                            .compare(VectorOperators.GT, lengthBytes)
+                            .toLong()
+                    & ByteMasks.maskRange(row, count);
+        }
+        return matches != 0;
+    }
+
+    /// Stores the NULLs of the step at `firstRow`, defers its other failures, and returns the new `deferredCount`.
+    int deferFailures(FieldBlock block, int firstRow, int count, NullRule nullRule, int deferredCount) {
+        for (int index = 0; index < count; index += Long.SIZE) {
+            long remaining = storeNulls(nullRule, block.firstRow() + firstRow, index, count);
+            if (remaining != 0) {
+                deferredCount =
+                        ByteMasks.appendPositions(remaining, firstRow + index, block.deferredRows(), deferredCount);
+            }
+        }
+        return deferredCount;
+    }
+
+    /// Stores the NULLs among up to 64 fields from `index` on, and marks the other failures.
+    ///
+    /// @param firstVectorRow the row of the first of the step's `count` fields
+    long storeNulls(NullRule rule, int firstVectorRow, int index, int count) {
+        long failed = matchFailures(index) & ByteMasks.maskRange(index, count);
+        long nulls = failed != 0 && rule.nullable() ? failed & matchNulls(rule, index) : 0;
+        if (nulls != 0) {
+            setFlags(
+                    nulls,
+                    rule.vector().getNullsForWrite(),
+                    firstVectorRow + index,
+                    Math.min(count - index, Long.SIZE));
+        }
+        return failed ^ nulls;
+    }
+
+    /// Visits the set or the clear bits, whichever are fewer. `VectorMask.intoArray` allocates if it is not inlined.
+    private static void setFlags(long mask, boolean[] flags, int offset, int count) {
+        boolean isSparse = 2 * Long.bitCount(mask) <= count;
+        if (!isSparse) {
+            Arrays.fill(flags, offset, offset + count, true);
+        }
+        for (long bits = isSparse ? mask : ~mask & ByteMasks.maskRange(0, count); bits != 0; bits &= bits - 1) {
+            flags[offset + Long.numberOfTrailingZeros(bits)] = isSparse;
+        }
+    }
+
+    private static void gatherWords(FieldBlock block, int firstIndex, int count, int distance, long[] target) {
+        byte[] buffer = block.buffer();
+        int[] bounds = block.bounds();
+        int rowStride = block.rowStride();
+        for (int row = 0, index = firstIndex; row < count; row++, index += rowStride) {
+            target[row] = Words.readWord(buffer, clampOffset(bounds[index] + distance));
+        }
+    }
+
+    private long matchFailures(int index) {
+        long matches = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+            matches |= LongVector.fromArray(SPECIES, failures, index + lane)
+                            .compare(VectorOperators.NE, 0)
+                            .toLong()
+                    << lane;
+        }
+        return matches;
+    }
+
+    private long matchNulls(NullRule rule, int index) {
+        long emptyLength = rule.emptyIsNull() ? 0 : FieldTable.NULL_LENGTH;
+        long missingLength = rule.missingIsNull() ? FieldTable.MISSING_LENGTH : FieldTable.NULL_LENGTH;
+        int markerShift = hasTrailingWords ? Long.SIZE - Short.SIZE : 0;
+        return matchNulls(index, emptyLength, missingLength, markerShift);
+    }
+
+    /// Has no rare branch, because after a deoptimization each vector operation allocates until it is compiled again.
+    private long matchNulls(int index, long emptyLength, long missingLength, int markerShift) {
+        long matches = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+            LongVector length = LongVector.fromArray(SPECIES, lengths, index + lane);
+            VectorMask<Long> isNull = LongVector.fromArray(SPECIES, words, index + lane)
+                    .and(0xFFFFL << markerShift)
+                    .eq(StringInterner.NULL_MARKER_HEAD << markerShift)
+                    .and(length.eq(2))
+                    .or(length.eq(FieldTable.NULL_LENGTH))
+                    .or(length.eq(emptyLength))
+                    .or(length.eq(missingLength));
+            matches |= isNull.toLong() << lane;
+        }
+        return matches;
     }
 
     /// Compiles to fewer instructions than `Math.max(offset, 0)`.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// Converts numbers without an exponent to an integer type or a DECIMAL of up to 18 digits.
 final class NumberConverter implements FastConverter {
     private final LongVector vector;
+    private final NullRule nullRule;
     private final @Nullable NumberKernel kernel;
     private final byte separator;
     private final int scale;
@@ -17,9 +18,10 @@ final class NumberConverter implements FastConverter {
     private final long maxIntegerPart;
 
     /// @param kernel null without the Vector API
-    NumberConverter(LongVector vector, char separator, @Nullable NumberKernel kernel) {
+    NumberConverter(LongVector vector, NullRule nullRule, char separator, @Nullable NumberKernel kernel) {
         DataType type = vector.getType();
         this.vector = vector;
+        this.nullRule = nullRule;
         this.kernel = kernel;
         this.separator = (byte) separator;
         scale = type.scale();
@@ -32,7 +34,7 @@ final class NumberConverter implements FastConverter {
     @Override
     public int convertFields(FieldBlock block) {
         if (kernel != null && scale <= NumberKernel.MAX_SCALE) {
-            return kernel.parseNumbers(block, vector.getValues(), scale, separator, maxMagnitude);
+            return kernel.parseNumbers(block, vector.getValues(), nullRule, scale, separator, maxMagnitude);
         }
         int deferredCount = 0;
         for (int row = 0; row < block.rowCount(); row++) {

@@ -1,8 +1,11 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -23,42 +26,38 @@ final class NumberKernel {
     private static final long NEGATIVE_FLAG = 1L << 62;
     private static final long MAGNITUDE_BITS = NEGATIVE_FLAG - 1;
 
-    private final long[] lengths = FieldWords.allocateArray();
+    private final FieldWords fields;
+    private final long[] lengths;
     private final long[] lowWords = FieldWords.allocateArray();
-    private final long[] highWords = FieldWords.allocateArray();
+    private final long[] highWords;
+
+    NumberKernel(FieldWords fields) {
+        this.fields = fields;
+        lengths = fields.lengths;
+        highWords = fields.secondWords;
+    }
 
     /// Writes the unscaled values into `values`, and returns the number of deferred rows.
-    int parseNumbers(FieldBlock block, long[] values, int scale, byte separator, long maxMagnitude) {
+    int parseNumbers(FieldBlock block, long[] values, NullRule nullRule, int scale, byte separator, long maxMagnitude) {
         int deferredCount = 0;
         for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
             int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
-            FieldWords.gatherTrailingWords(block, firstRow, count, Long.BYTES, lengths, lowWords);
-            parseWords(lowWords, count, 0, scale, separator);
-            if (hasLongField(count)) {
-                FieldWords.gatherTrailingWords(block, firstRow, count, 2 * Long.BYTES, lengths, highWords);
-                parseWords(highWords, count, Long.BYTES, 0, separator);
+            fields.gatherTrailingWords(block, firstRow, count);
+            parseWords(fields.words, lowWords, count, 0, scale, separator);
+            if (fields.hasLongerField(count, Long.BYTES)) {
+                FieldWords.gatherBeforeEnds(block, firstRow, count, 2 * Long.BYTES, highWords);
+                parseWords(highWords, highWords, count, Long.BYTES, 0, separator);
                 addHighWords(count, Digits.getPowerOfTen(scale == 0 ? Long.BYTES : Long.BYTES - 1));
             }
-            deferredCount = finishValues(
-                    count, scale == 0 ? 1 : scale + 2, maxMagnitude, firstRow, block.deferredRows(), deferredCount);
-            System.arraycopy(lowWords, 0, values, block.firstRow() + firstRow, count);
+            if (!finishValues(count, scale == 0 ? 1 : scale + 2, maxMagnitude, values, block.firstRow() + firstRow)) {
+                deferredCount = fields.deferFailures(block, firstRow, count, nullRule, deferredCount);
+            }
         }
         return deferredCount;
     }
 
-    private boolean hasLongField(int count) {
-        long matches = 0;
-        for (int row = 0; row < count; row += LANE_COUNT) {
-            matches |= LongVector.fromArray(SPECIES, lengths, row)
-                            .compare(VectorOperators.GT, Long.BYTES)
-                            .toLong()
-                    & ByteMasks.maskRange(row, count);
-        }
-        return matches != 0;
-    }
-
-    /// Replaces each word with its magnitude and flags. `laterBytes` of each field follow the word.
-    private void parseWords(long[] words, int count, int laterBytes, int scale, byte separator) {
+    /// Stores the magnitude and flags of each word in `target`. `laterBytes` of each field follow the word.
+    private void parseWords(long[] words, long[] target, int count, int laterBytes, int scale, byte separator) {
         long integerBytes = scale == 0 ? 0 : -1L >>> (8 * scale);
         long separatorByte = integerBytes & ~(integerBytes >>> 8);
         long template = Words.ZERO_DIGITS ^ (Words.broadcastByte(separator ^ '0') & separatorByte);
@@ -78,19 +77,21 @@ final class NumberKernel {
             // Move the integer part over the separator, and combine the digits as Digits.parseWord does.
             LongVector digits =
                     text.lanewise(VectorOperators.LSHL, 8).and(integerBytes).or(text.and(~integerBytes));
-            LongVector quads = digits.reinterpretAsShorts()
+            ShortVector pairs = ((ShortVector)
+                            VectorClasses.LONGS.cast(digits).reinterpretShape(ShortVector.SPECIES_PREFERRED, 0))
                     .mul((short) (10 * 256 + 1))
-                    .lanewise(VectorOperators.LSHR, 8)
-                    .reinterpretAsInts()
+                    .lanewise(VectorOperators.LSHR, 8);
+            IntVector halves = ((IntVector)
+                            VectorClasses.SHORTS.cast(pairs).reinterpretShape(IntVector.SPECIES_PREFERRED, 0))
                     .mul(100 * 65_536 + 1)
-                    .lanewise(VectorOperators.LSHR, 16)
-                    .reinterpretAsLongs();
+                    .lanewise(VectorOperators.LSHR, 16);
+            LongVector quads = (LongVector) VectorClasses.INTEGERS.cast(halves).reinterpretShape(SPECIES, 0);
             quads.and(0xFFFF)
                     .mul(10_000)
                     .add(quads.lanewise(VectorOperators.LSHR, 32))
                     .add(NEGATIVE_FLAG, negative)
                     .blend(INVALID_FLAG, errors.compare(VectorOperators.NE, 0))
-                    .intoArray(words, row);
+                    .intoArray(target, row);
         }
     }
 
@@ -104,25 +105,23 @@ final class NumberKernel {
         }
     }
 
-    /// Applies the signs, and appends the rows that are invalid, too short, too long or too large to `deferredRows`.
-    private int finishValues(
-            int count, int minLength, long maxMagnitude, int firstRow, int[] deferredRows, int deferredCount) {
+    /// Applies the signs, marks the fields that are invalid, too short, too long or too large as failures, and returns
+    /// whether there are none.
+    private boolean finishValues(int count, int minLength, long maxMagnitude, long[] values, int firstValue) {
+        long failedLanes = 0;
         for (int row = 0; row < count; row += LANE_COUNT) {
             LongVector word = LongVector.fromArray(SPECIES, lowWords, row);
             LongVector length = LongVector.fromArray(SPECIES, lengths, row);
             LongVector magnitude = word.and(MAGNITUDE_BITS);
             LongVector sign = word.lanewise(VectorOperators.LSHR, 62).and(1).neg();
-            magnitude.lanewise(VectorOperators.XOR, sign).sub(sign).intoArray(lowWords, row);
-            long failures = word.or(length.add(sign).sub(minLength))
-                            .or(length.neg().add(2 * Long.BYTES))
-                            .or(magnitude.neg().add(maxMagnitude))
-                            .lt(0)
-                            .toLong()
-                    & ByteMasks.maskRange(row, count);
-            for (; failures != 0; failures &= failures - 1) {
-                deferredRows[deferredCount++] = firstRow + row + Long.numberOfTrailingZeros(failures);
-            }
+            magnitude.lanewise(VectorOperators.XOR, sign).sub(sign).intoArray(values, firstValue + row);
+            LongVector failure = word.or(length.add(sign).sub(minLength))
+                    .or(length.neg().add(2 * Long.BYTES))
+                    .or(magnitude.neg().add(maxMagnitude))
+                    .and(Long.MIN_VALUE);
+            failure.intoArray(fields.failures, row);
+            failedLanes |= failure.lt(0).toLong() & ByteMasks.maskRange(row, count);
         }
-        return deferredCount;
+        return failedLanes == 0;
     }
 }

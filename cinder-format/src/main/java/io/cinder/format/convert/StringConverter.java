@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 /// Converts text without escape sequences to dictionary codes.
 final class StringConverter implements FastConverter {
     private final StringVector vector;
+    private final NullRule nullRule;
     private final StringInterner interner;
     private final @Nullable StringKernel kernel;
     private final int maxLengthBytes;
 
     /// @param kernel null without the Vector API
-    StringConverter(StringVector vector, StringInterner interner, @Nullable StringKernel kernel) {
+    StringConverter(StringVector vector, NullRule nullRule, StringInterner interner, @Nullable StringKernel kernel) {
         this.vector = vector;
+        this.nullRule = nullRule;
         this.interner = interner;
         this.kernel = kernel;
         this.maxLengthBytes = vector.getType().precision();
@@ -41,9 +43,9 @@ final class StringConverter implements FastConverter {
         int deferredCount = 0;
         for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
             int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
-            kernel.findFields(block, firstRow, count, interner, vector.getCodes());
+            FieldWords fields = kernel.findFields(block, firstRow, count, interner, vector.getCodes());
             for (int index = 0; index < count; index += Long.SIZE) {
-                long misses = kernel.matchMisses(index) & ByteMasks.maskRange(index, count);
+                long misses = fields.storeNulls(nullRule, block.firstRow() + firstRow, index, count);
                 if (misses != 0) {
                     deferredCount = ByteMasks.appendPositions(
                             convertMisses(block, kernel, firstRow, index, misses),
@@ -58,13 +60,15 @@ final class StringConverter implements FastConverter {
 
     /// Returns the deferred ones of `misses`, which marks fields from `firstIndex` of the step at `firstRow`.
     private long convertMisses(FieldBlock block, StringKernel kernel, int firstRow, int firstIndex, long misses) {
-        long deferred = misses & kernel.matchSpecialFields(firstIndex);
-        for (long remaining = misses & ~deferred; remaining != 0; remaining &= remaining - 1) {
+        long deferred = 0;
+        for (long remaining = misses; remaining != 0; remaining &= remaining - 1) {
             int index = firstIndex + Long.numberOfTrailingZeros(remaining);
             long head = kernel.getHead(index);
             long tail = kernel.getTail(index);
-            // The tail of a long field is not ASCII.
-            if (StringInterner.isAscii(head | tail) && kernel.getLength(index) <= maxLengthBytes) {
+            // The tail of a long field, or of one with a negative length, is not ASCII.
+            if (StringInterner.isAscii(head | tail)
+                    && kernel.getLength(index) <= maxLengthBytes
+                    && head != StringInterner.NULL_MARKER_HEAD) {
                 vector.getCodes()[block.firstRow() + firstRow + index] = interner.internKey(head, tail);
             } else if (!convertField(block, firstRow + index)) {
                 deferred |= Long.lowestOneBit(remaining);

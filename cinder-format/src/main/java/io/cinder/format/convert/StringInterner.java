@@ -74,10 +74,9 @@ public final class StringInterner {
     /// Writes the code in each slot of `lookups` to `codes`, and replaces the slot with 0 if that is the key's code.
     void findKeys(long[] heads, long[] tails, long[] lookups, int count, int[] codes, int codeOffset) {
         for (int index = 0; index < count; index++) {
-            codes[codeOffset + index] = slots[(int) lookups[index]] - 1;
-        }
-        for (int index = 0; index < count; index++) {
-            int keyIndex = 2 * codes[codeOffset + index] + 2;
+            int entry = slots[(int) lookups[index]];
+            codes[codeOffset + index] = entry - 1;
+            int keyIndex = 2 * entry;
             lookups[index] = (keys[keyIndex] ^ heads[index]) | (keys[keyIndex + 1] ^ tails[index]);
         }
     }

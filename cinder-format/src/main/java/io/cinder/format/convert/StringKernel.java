@@ -12,45 +12,28 @@ final class StringKernel {
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = SPECIES.length();
 
-    private final long[] lengths = FieldWords.allocateArray();
-    private final long[] heads = FieldWords.allocateArray();
-    private final long[] tails = FieldWords.allocateArray();
+    private final FieldWords fields;
+    private final long[] lengths;
+    private final long[] heads;
+    private final long[] tails;
 
     /// Each field's slot, and then the difference between its key and the cached one.
-    private final long[] lookups = FieldWords.allocateArray();
+    private final long[] lookups;
 
-    /// Writes the codes of the cached fields among `count` rows of a block.
-    void findFields(FieldBlock block, int firstRow, int count, StringInterner interner, int[] codes) {
-        FieldWords.gatherLeadingWords(block, firstRow, count, lengths, heads, tails);
+    StringKernel(FieldWords fields) {
+        this.fields = fields;
+        lengths = fields.lengths;
+        heads = fields.words;
+        tails = fields.secondWords;
+        lookups = fields.failures;
+    }
+
+    /// Writes the codes of the cached fields among `count` rows of a block. In the result, the others are failures.
+    FieldWords findFields(FieldBlock block, int firstRow, int count, StringInterner interner, int[] codes) {
+        fields.gatherLeadingWords(block, firstRow, count);
         computeKeys(count, interner.getHashShift());
         interner.findKeys(heads, tails, lookups, count, codes, block.firstRow() + firstRow);
-    }
-
-    /// Marks those of the 64 fields from `index` on that are not cached.
-    long matchMisses(int index) {
-        long matches = 0;
-        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
-            matches |= LongVector.fromArray(SPECIES, lookups, index + lane)
-                            .compare(VectorOperators.NE, 0)
-                            .toLong()
-                    << lane;
-        }
-        return matches;
-    }
-
-    /// Marks those of the 64 fields from `index` on that are `\N`, or have a negative end and so a negative length.
-    long matchSpecialFields(int index) {
-        long matches = 0;
-        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
-            LongVector length = LongVector.fromArray(SPECIES, lengths, index + lane);
-            LongVector head = LongVector.fromArray(SPECIES, heads, index + lane);
-            matches |= head.eq(StringInterner.NULL_MARKER_HEAD)
-                            .and(length.eq(2))
-                            .or(length.lt(0))
-                            .toLong()
-                    << lane;
-        }
-        return matches;
+        return fields;
     }
 
     int getLength(int index) {

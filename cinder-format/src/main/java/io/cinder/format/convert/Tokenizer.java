@@ -4,8 +4,8 @@ import io.cinder.format.value.InvalidValueException;
 
 /// Locates the fields of the records in a byte range, one block of rows at a time. Not thread-safe.
 public interface Tokenizer {
-    /// The input of a block and its field bounds stay in the L1 and L2 caches while each column is converted.
-    int BLOCK_BYTES = 32 * 1024;
+    /// The input of a block and its field bounds stay in the L2 cache while each column is converted.
+    int MAX_BLOCK_BYTES = 128 << 10;
 
     /// Creates a tokenizer that appends rows to `table`, and reports records that cannot be rows to `rejections`.
     interface Factory {
@@ -21,6 +21,12 @@ public interface Tokenizer {
 
     /// Reads records until the table is full or the range ends.
     void readRecords() throws MalformedRecordException;
+
+    /// May add the rows of messages that follow message `lastIndex`, the last input, and returns the number of those
+    /// messages. Message `i` spans `offsets[i]` to `offsets[i + 1]`.
+    default int readSimilarMessages(int[] offsets, int lastIndex, int messageCount) {
+        return 0;
+    }
 
     /// Decodes an escaped field into the padded `target`, and returns its length, which is at most `end - start`.
     int unescapeField(int start, int end, byte[] target) throws InvalidValueException;

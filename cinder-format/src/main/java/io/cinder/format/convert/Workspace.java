@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class Workspace {
     private final FieldTable table = new FieldTable(FieldTable.BLOCK_BOUND_COUNT);
     private final List<StringInterner> interners = new ArrayList<>();
-    private final @Nullable NumberKernel numberKernel = VectorSupport.IS_ENABLED ? new NumberKernel() : null;
-    private final @Nullable StringKernel stringKernel = VectorSupport.IS_ENABLED ? new StringKernel() : null;
+    private final @Nullable FieldWords fields = VectorSupport.IS_ENABLED ? new FieldWords() : null;
+    private final @Nullable NumberKernel numberKernel = fields == null ? null : new NumberKernel(fields);
+    private final @Nullable StringKernel stringKernel = fields == null ? null : new StringKernel(fields);
+    private final @Nullable DateTimeKernel dateTimeKernel = fields == null ? null : new DateTimeKernel(fields);
     private int[] deferredRows = new int[0];
     private int[] rowOffsets = new int[0];
 
@@ -33,6 +35,11 @@ public final class Workspace {
     @Nullable
     StringKernel getStringKernel() {
         return stringKernel;
+    }
+
+    @Nullable
+    DateTimeKernel getDateTimeKernel() {
+        return dateTimeKernel;
     }
 
     StringInterner getInterner(int index) {

@@ -16,14 +16,17 @@ final class CsvTokenizer implements Tokenizer {
     /// A smaller range, such as one message, is appended to the rows before it instead of becoming its own block.
     private static final int MIN_INDEXED_BYTES = 1_024;
 
+    private static final int MIN_BLOCK_BYTES = 32 << 10;
+
     private final CsvSyntax syntax;
     private final CsvLayout layout;
     private final FieldTable table;
     private final RejectionLog rejections;
     private final CsvCursor cursor;
     private final DelimiterIndexer indexer;
-    private final int blockBytes;
+    private final boolean isIndexable;
     private byte[] buffer = new byte[0];
+    private int inputBytes;
     private int limit;
 
     CsvTokenizer(CsvLayout layout, FieldTable table, RejectionLog rejections) {
@@ -33,12 +36,7 @@ final class CsvTokenizer implements Tokenizer {
         this.layout = layout;
         this.cursor = new CsvCursor(syntax);
         this.indexer = new DelimiterIndexer(syntax);
-        // Columns without a field take memory but no input, so they shorten the block that bounds a batch's growth.
-        blockBytes = BLOCK_BYTES
-                / Math.max(
-                        layout.mapping().fieldByColumn().length
-                                / layout.mapping().fieldCount(),
-                        1);
+        isIndexable = syntax.isMaskable() && !syntax.trimDoubleQuotes();
     }
 
     @Override
@@ -49,6 +47,7 @@ final class CsvTokenizer implements Tokenizer {
     @Override
     public void setInput(byte[] buffer, int start, int end) {
         this.buffer = buffer;
+        inputBytes = end - start;
         limit = end;
         cursor.setInput(buffer, start, end);
     }
@@ -61,13 +60,10 @@ final class CsvTokenizer implements Tokenizer {
     @Override
     public void readRecords() throws MalformedRecordException {
         int start = cursor.getPosition();
-        if (table.getRowCount() == 0
-                && limit - start >= MIN_INDEXED_BYTES
-                && syntax.isMaskable()
-                && !syntax.trimDoubleQuotes()) {
-            int blockEnd =
-                    ByteSearch.findLast(buffer, start, Math.min(start + blockBytes, limit), syntax.lineDelimiter()[0])
-                            + 1;
+        if (isIndexable && table.getRowCount() == 0 && limit - start >= MIN_INDEXED_BYTES) {
+            int blockEnd = ByteSearch.findLast(
+                            buffer, start, Math.min(start + getBlockBytes(), limit), syntax.lineDelimiter()[0])
+                    + 1;
             if (blockEnd > start && indexer.indexBlock(buffer, start, blockEnd, layout, table)) {
                 cursor.setInput(buffer, blockEnd, limit);
             }
@@ -92,6 +88,14 @@ final class CsvTokenizer implements Tokenizer {
         return false;
     }
 
+    /// A batch can exceed its row limit by one block, so a block is a small part of the input. Columns without a field
+    /// take memory but no input, and shorten it further.
+    private int getBlockBytes() {
+        int columnsPerField =
+                layout.mapping().fieldByColumn().length / layout.mapping().fieldCount();
+        return Math.clamp(inputBytes / 16, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES) / Math.max(columnsPerField, 1);
+    }
+
     /// Concatenated files have a byte order mark before the first line of each.
     private void skipByteOrderMarks(int start, int textStart) throws MalformedRecordException {
         // The boundary scanners take this quote for text, so they may have cut the input inside its field.
@@ -113,6 +117,15 @@ final class CsvTokenizer implements Tokenizer {
             skipByteOrderMarks(start, textStart);
             return;
         }
+        int nextStart = isIndexable ? indexer.addPlainLine(buffer, start, limit, layout, table) : start;
+        if (nextStart > start) {
+            cursor.setInput(buffer, nextStart, limit);
+        } else {
+            readFields(start);
+        }
+    }
+
+    private void readFields(int start) throws MalformedRecordException {
         int maxFieldCount = layout.mapping().fieldCount();
         int fieldCount = 0;
         CsvCursor.Terminator terminator;

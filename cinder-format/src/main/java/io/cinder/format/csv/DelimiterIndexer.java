@@ -1,6 +1,7 @@
 package io.cinder.format.csv;
 
 import io.cinder.format.convert.FieldTable;
+import io.cinder.format.scan.ByteCompression;
 import io.cinder.format.scan.ByteMasks;
 import io.cinder.format.scan.ByteOrderMarks;
 
@@ -31,8 +32,8 @@ final class DelimiterIndexer {
         if (syntax.containsEscape(buffer, start, end)) {
             return false;
         }
+        int delimiterCount = indexDelimiters(buffer, start, end, table);
         int[] bounds = table.getBounds();
-        int delimiterCount = indexDelimiters(buffer, start, end, bounds);
         // CR and LF are both indexed, so that a CRLF row has one more, empty, field that nothing reads.
         boolean crlf = carriageReturnFilter != 0 && end - start >= 2 && buffer[end - 2] == '\r';
         int lineEndLength = crlf ? 2 : 1;
@@ -60,14 +61,62 @@ final class DelimiterIndexer {
         return true;
     }
 
+    /// Adds the line at `start` to the paired rows of `table` if it is regular and has no quote or carriage return.
+    /// Returns the start of the next line, or `start`.
+    int addPlainLine(byte[] buffer, int start, int limit, CsvLayout layout, FieldTable table) {
+        int[] bounds = table.getBounds();
+        int index = table.getNextRowIndex();
+        int lastIndex = index + 2 * (layout.mapping().fieldCount() - 1);
+        bounds[index] = start - 1;
+        int end = start;
+        long stops;
+        do {
+            stops = ByteMasks.matchByte(buffer, end, lineDelimiter)
+                    | (ByteMasks.matchByte(buffer, end, syntax.quote()) & quoteFilter)
+                    | (ByteMasks.matchByte(buffer, end, (byte) '\r') & carriageReturnFilter)
+                    | ~ByteMasks.maskRange(end, limit);
+            long separators = ByteMasks.matchByte(buffer, end, separator) & (stops - 1) & ~stops;
+            if (index + 2 * Long.bitCount(separators) > lastIndex) {
+                return start;
+            }
+            for (; separators != 0; separators &= separators - 1) {
+                int position = end + Long.numberOfTrailingZeros(separators);
+                bounds[++index] = position;
+                bounds[++index] = position;
+            }
+            end += Long.numberOfTrailingZeros(stops);
+        } while (stops == 0);
+        boolean hasOnlySeparators = end - start < layout.mapping().fieldCount();
+        if (index != lastIndex
+                || hasOnlySeparators
+                || (end < limit && buffer[end] != lineDelimiter)
+                || syntax.containsEscape(buffer, start, end)) {
+            return start;
+        }
+        bounds[index + 1] = end;
+        table.addRow(start);
+        return Math.min(end + 1, limit);
+    }
+
     /// Returns the number of delimiters, or 0 if a quote is undeclared, doubled, unclosed or inside a field.
-    private int indexDelimiters(byte[] buffer, int start, int end, int[] bounds) {
+    private int indexDelimiters(byte[] buffer, int start, int end, FieldTable table) {
+        int maskCount = Math.ceilDiv(end - start, ByteMasks.BLOCK_BYTES);
+        long[] delimiterMasks = table.getScratch().reserveMasks(1, maskCount)[0];
+        if (!markDelimiters(buffer, start, end, delimiterMasks, maskCount)) {
+            return 0;
+        }
+        int[] bounds = table.reserveBounds(1 + ByteMasks.countMarks(delimiterMasks, end - start));
         bounds[0] = start - 1;
-        int boundCount = 1;
+        return ByteCompression.listPositions(start, delimiterMasks, maskCount, bounds, 1) - 1;
+    }
+
+    /// Makes no call, so that the compared bytes stay in vector registers.
+    private boolean markDelimiters(byte[] buffer, int start, int end, long[] delimiterMasks, int maskCount) {
         int lineEndCount = 0;
         long quotedCarry = 0;
         hasQuotes = false;
-        for (int offset = start; offset < end; offset += ByteMasks.BLOCK_BYTES) {
+        for (int index = 0; index < maskCount; index++) {
+            int offset = start + index * ByteMasks.BLOCK_BYTES;
             long range = ByteMasks.maskRange(offset, end);
             long quotes = ByteMasks.matchByte(buffer, offset, syntax.quote()) & quoteFilter & range;
             long carriageReturns = ByteMasks.matchByte(buffer, offset, (byte) '\r') & carriageReturnFilter;
@@ -75,22 +124,22 @@ final class DelimiterIndexer {
             long delimiters = (ByteMasks.matchByte(buffer, offset, separator) | lineEnds) & range;
             if ((quotes | quotedCarry) != 0) {
                 long quoted = ByteMasks.computePrefixParity(quotes) ^ quotedCarry;
-                long fieldStarts = (delimiters << 1) | (bounds[boundCount - 1] == offset - 1 ? 1 : 0);
+                long fieldStarts = (delimiters << 1) | (index == 0 ? 1 : delimiterMasks[index - 1] >>> 63);
                 long fieldEnds =
                         (delimiters >>> 1) | (isDelimiter(buffer[offset + ByteMasks.BLOCK_BYTES]) ? Long.MIN_VALUE : 0);
                 long strayQuotes = quotes & ((quoted & ~fieldStarts) | (~quoted & ~fieldEnds));
                 if (strayQuotes != 0 || syntax.quoting() != CsvSyntax.Quoting.ENCLOSED) {
-                    return 0;
+                    return false;
                 }
                 delimiters &= ~quoted;
                 quotedCarry = quoted >> 63;
                 hasQuotes = true;
             }
             lineEndCount += Long.bitCount(lineEnds & delimiters);
-            boundCount = ByteMasks.appendPositions(delimiters, offset, bounds, boundCount);
+            delimiterMasks[index] = delimiters;
         }
         lineEndByteCount = lineEndCount;
-        return quotedCarry == 0 ? boundCount - 1 : 0;
+        return quotedCarry == 0;
     }
 
     private boolean isDelimiter(byte value) {

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /// Validates one JSON value (RFC 8259), and sets the fields that a [PathTree] selects in the next row of a table.
 ///
 /// Producers write their keys in a constant order, so each [MemberPrefix] predicts the next. After a wrong prediction
-/// the prefix is parsed and found in a cache by its bytes. Not thread-safe.
+/// its first word selects a second guess. If that fails too, it is parsed and found in a cache by its bytes. Not
+/// thread-safe.
 final class JsonScanner {
     /// Far deeper than real records, and shallow enough for recursion on a small thread stack.
     static final int MAX_DEPTH = 128;
 
     /// Holds the prefixes of a few hundred keys with few collisions.
     private static final int CACHE_BITS = 11;
+    private static final int GUESS_BITS = 9;
     private static final int CACHE_PROBE_COUNT = 4;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final byte[] NULL = "null".getBytes(UTF_8);
@@ -35,7 +37,10 @@ final class JsonScanner {
     private final MemberPrefix root;
     private final FieldTable table;
     private final @Nullable MemberPrefix[] cache = new MemberPrefix[(1 << CACHE_BITS) + CACHE_PROBE_COUNT];
+    private final @Nullable MemberPrefix[] guesses = new MemberPrefix[1 << GUESS_BITS];
     private final List<SimilarKey> similarKeys = new ArrayList<>();
+    /// Where each field was last `null`, which the table does not keep. Element 0 serves skipped members.
+    private final int[] nullStarts;
     private byte[] buffer = new byte[0];
     private int limit;
     private MemberPrefix lastPredicted;
@@ -43,7 +48,8 @@ final class JsonScanner {
     private int duplicateOffset;
     private int unknownMemberOffset;
 
-    JsonScanner(PathTree tree, FieldTable table) {
+    JsonScanner(PathTree tree, int fieldCount, FieldTable table) {
+        nullStarts = new int[fieldCount - FieldMapping.ABSENT];
         this.root = MemberPrefix.createRoot(tree);
         this.table = table;
         lastPredicted = root;
@@ -67,6 +73,11 @@ final class JsonScanner {
     /// Returns the number of fields that the last record set.
     int getMatchCount() {
         return matchCount;
+    }
+
+    /// Returns the offset of a field that is `null` in the last record.
+    int getNullStart(int field) {
+        return nullStarts[field - FieldMapping.ABSENT];
     }
 
     /// Returns the offset of a member in the last record that set a field again, or [ByteSearch#NOT_FOUND].
@@ -122,6 +133,7 @@ final class JsonScanner {
         if (end == ByteSearch.NOT_FOUND) {
             throw createError(start, "a value");
         }
+        nullStarts[node.getField() - FieldMapping.ABSENT] = start;
         setField(node, start - owner.length, start, first == 'n' ? FieldTable.NULL : end);
         return end;
     }
@@ -152,11 +164,22 @@ final class JsonScanner {
             if (peekByte(next) == '}') {
                 return next + 1;
             }
+            int slot = hashFirstWord(position);
+            MemberPrefix guess = guesses[slot];
+            // A first member's prefix starts with the brace, and is valid only there.
+            if (guess != null
+                    && !guess.equals(previous.successor)
+                    && (position == start || buffer[position] != '{')
+                    && matchesPrefix(guess, node, position)) {
+                previous.successor = guess;
+                continue;
+            }
             MemberPrefix prefix =
                     parsePrefix(position, position == start ? next : skipToken(next, ',', "',' or '}'"), node);
             // A similar key is never predicted, so that the fast loop needs no test for it.
             if (prefix.child.getSimilarKeys().isEmpty()) {
                 previous.successor = prefix;
+                guesses[slot] = prefix;
             } else {
                 similarKeys.addAll(prefix.child.getSimilarKeys());
             }
@@ -196,6 +219,8 @@ final class JsonScanner {
             } else if ((int) word == NULL_WORD) {
                 valueEnd = FieldTable.NULL;
                 memberEnd = valueStart + NULL.length;
+                nullStarts[prefix.field - FieldMapping.ABSENT] = valueStart;
+                valueStart = FieldTable.NULL_START;
             } else {
                 valueEnd = ShortNumbers.skipFraction(input, ShortNumbers.skipInteger(input, valueStart, word));
                 if (valueEnd == valueStart || (byte) word == '.' || ShortNumbers.mayContinue(input[valueEnd])) {
@@ -243,10 +268,7 @@ final class JsonScanner {
         int firstSlot = hashPrefix(start, end);
         int slot = firstSlot;
         for (MemberPrefix cached = cache[slot]; cached != null; cached = cache[++slot]) {
-            if (cached.parent == node
-                    && cached.length == end - start
-                    && cached.compareHead(buffer, start) == 0
-                    && cached.matchesTail(buffer, start, limit)) {
+            if (cached.length == end - start && matchesPrefix(cached, node, start)) {
                 return cached;
             }
             if (slot == firstSlot + CACHE_PROBE_COUNT) {
@@ -257,6 +279,16 @@ final class JsonScanner {
                 new MemberPrefix(node, findChild(node, keyQuote + 1, keyEnd), Arrays.copyOfRange(buffer, start, end));
         cache[slot] = prefix;
         return prefix;
+    }
+
+    private boolean matchesPrefix(MemberPrefix prefix, PathTree node, int start) {
+        return prefix.parent == node
+                && prefix.compareHead(buffer, start) == 0
+                && prefix.matchesTail(buffer, start, limit);
+    }
+
+    private int hashFirstWord(int start) {
+        return (int) ((Words.readWord(buffer, start) * HASH_MULTIPLIER) >>> (Long.SIZE - GUESS_BITS));
     }
 
     private int hashPrefix(int start, int end) {

@@ -1,5 +1,6 @@
 package io.cinder.format.json;
 
+import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.batch.Words;
 import io.cinder.format.convert.MalformedRecordException;
@@ -149,10 +150,11 @@ final class JsonStrings {
                 ByteVector.SPECIES_PREFERRED.length() > ByteVector.SPECIES_256.length()
                         ? ByteVector.SPECIES_256
                         : ByteVector.SPECIES_PREFERRED;
+        private static final Class<? extends ByteVector> BYTE_CLASS = VectorClasses.getByteClass(SPECIES);
 
         static int countPlainBytes(byte[] buffer, int start) {
             // Flipping bit 1 maps the quote to 32 and keeps the control characters below it.
-            ByteVector bytes = ByteVector.fromArray(SPECIES, buffer, start);
+            ByteVector bytes = BYTE_CLASS.cast(ByteVector.fromArray(SPECIES, buffer, start));
             return bytes.lanewise(VectorOperators.XOR, (byte) 2)
                     .compare(VectorOperators.ULE, (byte) ' ')
                     .or(bytes.eq((byte) '\\'))

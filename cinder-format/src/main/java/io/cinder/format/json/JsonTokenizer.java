@@ -5,6 +5,7 @@ import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.scan.ByteCompression;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
@@ -19,6 +20,7 @@ public final class JsonTokenizer implements Tokenizer {
     private final boolean endsInArray;
     private final RecordSequence records;
     private final JsonScanner rowScanner;
+    private final @Nullable SkeletonIndexer indexer;
     private final @Nullable UnknownKeyCheck unknownKeyCheck;
     private final @Nullable RootSelector rootSelector;
     /// The rows under the `json_root` of the current record.
@@ -28,6 +30,9 @@ public final class JsonTokenizer implements Tokenizer {
     private int inputStart;
     private int limit;
     private boolean finished;
+    /// The last record that the scanner read, if it became a row. Otherwise the start is [ByteSearch#NOT_FOUND].
+    private int lastRowStart = ByteSearch.NOT_FOUND;
+    private int lastRowEnd;
 
     private record RootSelector(JsonScanner scanner, FieldTable table) {}
 
@@ -42,13 +47,16 @@ public final class JsonTokenizer implements Tokenizer {
         this.endsInArray = endsInArray;
         records = new RecordSequence(layout.lineDelimiter());
         rootRows = new RecordSequence(layout.lineDelimiter());
-        rowScanner = new JsonScanner(layout.fields(), table);
+        rowScanner = new JsonScanner(layout.fields(), mapping.fieldCount(), table);
+        indexer = ByteCompression.IS_VECTORIZED && layout.root() == null
+                ? new SkeletonIndexer(rowScanner, table, mapping.fieldCount())
+                : null;
         if (layout.root() == null) {
             rootSelector = null;
         } else {
             FieldTable rootTable = new FieldTable(0);
             rootTable.clear(1);
-            rootSelector = new RootSelector(new JsonScanner(layout.root(), rootTable), rootTable);
+            rootSelector = new RootSelector(new JsonScanner(layout.root(), 1, rootTable), rootTable);
         }
     }
 
@@ -86,6 +94,19 @@ public final class JsonTokenizer implements Tokenizer {
     }
 
     @Override
+    public int readSimilarMessages(int[] offsets, int lastIndex, int messageCount) {
+        if (indexer == null || table.getRowCount() != 1 || lastRowStart != offsets[lastIndex]) {
+            return 0;
+        }
+        indexer.addRecords(
+                buffer,
+                new SkeletonIndexer.Template(lastRowStart, lastRowEnd, offsets[lastIndex + 1]),
+                offsets[messageCount],
+                (recordCount, offset) -> offset == offsets[lastIndex + recordCount]);
+        return table.getRowCount() - 1;
+    }
+
+    @Override
     public int unescapeField(int start, int end, byte[] target) throws InvalidValueException {
         return JsonStrings.unescapeText(buffer, start, end, target);
     }
@@ -108,6 +129,14 @@ public final class JsonTokenizer implements Tokenizer {
             }
             finished = true;
             return;
+        }
+        if (indexer != null && table.getRowCount() == 1 && lastRowStart >= inputStart) {
+            int end = indexer.addRecords(
+                    buffer, new SkeletonIndexer.Template(lastRowStart, lastRowEnd, start), limit, (_, _) -> true);
+            if (end > start) {
+                records.finishRecord(end);
+                return;
+            }
         }
         try {
             records.finishRecord(rootSelector == null ? readRow(start) : selectRoot(rootSelector, start));
@@ -143,7 +172,9 @@ public final class JsonTokenizer implements Tokenizer {
     }
 
     private int readRow(int start) throws MalformedRecordException {
+        lastRowStart = ByteSearch.NOT_FOUND;
         int end = rowScanner.scanRecord(start);
+        lastRowEnd = end;
         int duplicateOffset = rowScanner.getDuplicateOffset();
         SimilarKey misspelledKey = rowScanner.findMisspelledKey();
         if (rowScanner.getMatchCount() == 0) {
@@ -173,6 +204,7 @@ public final class JsonTokenizer implements Tokenizer {
             }
         }
         table.addRow(start);
+        lastRowStart = start;
     }
 
     private void rejectRecord(int start, int end, String cause) {

@@ -21,6 +21,31 @@ public final class ByteMasks {
                 : matchByWords(buffer, offset, value);
     }
 
+    /// Requires [ByteCompression#IS_VECTORIZED].
+    public static long matchControlBytes(byte[] buffer, int offset) {
+        return VectorMatcher.matchRange(buffer, offset, (byte) 0, (byte) ' ');
+    }
+
+    /// Requires [ByteCompression#IS_VECTORIZED].
+    public static long matchDigits(byte[] buffer, int offset) {
+        return VectorMatcher.matchRange(buffer, offset, (byte) '0', (byte) 10);
+    }
+
+    /// Counts the marks among the first `lengthBytes` of consecutive blocks.
+    public static int countMarks(long[] masks, int lengthBytes) {
+        int fullCount = lengthBytes / BLOCK_BYTES;
+        int total = lengthBytes % BLOCK_BYTES == 0 ? 0 : Long.bitCount(masks[fullCount] << -lengthBytes);
+        for (int index = 0; index < fullCount; index++) {
+            total += Long.bitCount(masks[index]);
+        }
+        return total;
+    }
+
+    /// Marks each byte that follows a marked one. `precedingMask` is that of the preceding block.
+    public static long markSuccessors(long mask, long precedingMask) {
+        return (mask << 1) + (precedingMask >>> 63);
+    }
+
     static long matchByWords(byte[] buffer, int offset, byte value) {
         long pattern = Words.broadcastByte(value);
         long mask = 0;

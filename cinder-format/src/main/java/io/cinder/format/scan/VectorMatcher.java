@@ -1,9 +1,11 @@
 package io.cinder.format.scan;
 
+import io.cinder.core.batch.VectorClasses;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /// The operations of [ByteMasks] with the Vector API, in their own class so that it is not loaded when the module is
@@ -15,7 +17,8 @@ final class VectorMatcher {
     private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED.length() > ByteMasks.BLOCK_BYTES
             ? ByteVector.SPECIES_512
             : ByteVector.SPECIES_PREFERRED;
-    private static final int LANE_COUNT = SPECIES.length();
+    private static final Class<? extends ByteVector> BYTE_CLASS = VectorClasses.getByteClass(SPECIES);
+    static final int LANE_COUNT = SPECIES.length();
 
     private static final VectorSpecies<Integer> POSITIONS = IntVector.SPECIES_512;
     private static final int[] LANE_INDEXES =
@@ -33,10 +36,19 @@ final class VectorMatcher {
         }
     }
 
+    static long matchRange(byte[] buffer, int offset, byte first, byte count) {
+        return BYTE_CLASS
+                .cast(ByteVector.fromArray(SPECIES, buffer, offset))
+                .sub(first)
+                .compare(VectorOperators.ULT, count)
+                .toLong();
+    }
+
     static long matchByte(byte[] buffer, int offset, byte value) {
         long mask = 0;
         for (int lane = 0; lane < ByteMasks.BLOCK_BYTES; lane += LANE_COUNT) {
-            mask |= ByteVector.fromArray(SPECIES, buffer, offset + lane)
+            mask |= BYTE_CLASS
+                            .cast(ByteVector.fromArray(SPECIES, buffer, offset + lane))
                             .eq(value)
                             .toLong()
                     << lane;
