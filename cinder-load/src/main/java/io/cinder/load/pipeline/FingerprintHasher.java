@@ -2,10 +2,11 @@ package io.cinder.load.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.primitives.Ints;
 import io.cinder.core.id.Fingerprint;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /// Computes a [Fingerprint]. Not thread-safe.
 ///
@@ -15,31 +16,35 @@ import io.cinder.core.id.Fingerprint;
 public final class FingerprintHasher {
     private static final int ALGORITHM_VERSION = 1;
 
-    private final HashStream128 stream = Hashing.xxh3_128().hashStream();
+    private final Xxh3Stream stream = new Xxh3Stream();
 
     /// @param canonicalOptions the options that determine which rows the payload yields
     public FingerprintHasher(String canonicalOptions) {
         byte[] bytes = canonicalOptions.getBytes(UTF_8);
-        stream.putInt(bytes.length).putBytes(bytes);
+        stream.addBytes(Ints.toByteArray(Integer.reverseBytes(bytes.length)), 0, Integer.BYTES);
+        stream.addBytes(bytes, 0, bytes.length);
     }
 
     /// Returns the fingerprint of a transaction that received the payload of `next` after those of `earlier`.
     public static Fingerprint combineFingerprints(Fingerprint earlier, Fingerprint next) {
         var hasher = new FingerprintHasher("sequence");
-        hasher.stream
+        byte[] words = ByteBuffer.allocate(4 * Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
                 .putLong(earlier.highBits())
                 .putLong(earlier.lowBits())
                 .putLong(next.highBits())
-                .putLong(next.lowBits());
+                .putLong(next.lowBits())
+                .array();
+        hasher.addPayload(words, 0, words.length);
         return hasher.getFingerprint();
     }
 
     public void addPayload(byte[] bytes, int offset, int length) {
-        stream.putBytes(bytes, offset, length);
+        stream.addBytes(bytes, offset, length);
     }
 
     public Fingerprint getFingerprint() {
-        HashValue128 hash = stream.get();
+        HashValue128 hash = stream.computeHash();
         return new Fingerprint(ALGORITHM_VERSION, hash.getMostSignificantBits(), hash.getLeastSignificantBits());
     }
 }

@@ -2,6 +2,7 @@ package io.cinder.load.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
 import com.sun.management.ThreadMXBean;
@@ -25,10 +26,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Parses, encodes and merges synthetic rows until the JIT has compiled the vector kernels. One thread uses it once.
+/// Hashes, parses, encodes and merges synthetic rows until the JIT has compiled the vector kernels. One thread uses it
+/// once.
 ///
 /// Until then, each vector operation allocates objects. Under load, the kernels would wait behind thousands of other
 /// methods in the compiler's queue, while their own cost takes the compiler's CPU time.
@@ -42,6 +46,7 @@ public final class RowPathWarmUp {
     private static final int MIN_BATCH_COUNT = 400;
 
     private static final int ROW_COUNT = 2_000;
+    private static final int JSON_ROW_COUNT = 200;
     private static final int CHUNK_BYTES = 1 << 20;
     private static final TableSchema SCHEMA = new TableSchema(
             0,
@@ -60,13 +65,25 @@ public final class RowPathWarmUp {
             new Partitioning(4, PartitionUnit.DAY),
             /* hasSharedTablets= */ true);
 
-    private final InputOptions options = InputOptions.parse(Map.of(), InputDialect.NATIVE);
-    private final RowEncoder encoder =
-            new RowEncoder(options, new TableDefinition("warm_up", SCHEMA, 1, Map.of()), Map.of(), Instant.EPOCH);
     private final TaskWorkspace workspace = new TaskWorkspace(CHUNK_BYTES);
     private final SegmentMerger merger = new SegmentMerger();
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final byte[] input = generateRows();
+    private final Input csv = Input.of("csv", ROW_COUNT, fields -> String.join(",", fields));
+    private final Input json = Input.of("json", JSON_ROW_COUNT, RowPathWarmUp::formatJson);
+
+    private record Input(RowEncoder encoder, byte[] bytes) {
+        static Input of(String format, int rowCount, Function<List<String>, String> formatRow) {
+            InputOptions options = InputOptions.parse(Map.of("format", format), InputDialect.NATIVE);
+            var random = new SplittableRandom(0);
+            return new Input(
+                    new RowEncoder(
+                            options, new TableDefinition("warm_up", SCHEMA, 1, Map.of()), Map.of(), Instant.EPOCH),
+                    Stream.generate(() -> formatRow.apply(generateFields(random)) + "\n")
+                            .limit(rowCount)
+                            .collect(joining())
+                            .getBytes(UTF_8));
+        }
+    }
 
     private RowPathWarmUp() {}
 
@@ -83,7 +100,7 @@ public final class RowPathWarmUp {
                         && stopwatch.elapsed().compareTo(TIMEOUT) < 0;
                 batchCount++) {
             // Compiled kernels allocate little besides the segments, which are smaller than the input.
-            compiled = warmUp.processBatch() < warmUp.input.length;
+            compiled = warmUp.processBatch() < warmUp.csv.bytes().length + warmUp.json.bytes().length;
         }
         LOG.info("Warmed up the row path in {}: compiled={}", stopwatch, compiled);
     }
@@ -91,16 +108,19 @@ public final class RowPathWarmUp {
     /// Returns the bytes that parsing and encoding allocated.
     private long processBatch() throws IOException {
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
-        List<Segment> segments = encodeInput();
+        List<Segment> segments = encodeInput(csv);
+        encodeInput(json);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
         merger.mergeLoadSegments(SCHEMA, segments, _ -> {});
         return allocatedBytes;
     }
 
-    private List<Segment> encodeInput() {
-        try (var reader = new ChunkReader(options)) {
+    private List<Segment> encodeInput(Input input) {
+        new FingerprintHasher("").addPayload(input.bytes(), 0, input.bytes().length);
+        RowEncoder encoder = input.encoder();
+        try (var reader = new ChunkReader(encoder.getPlan().getOptions())) {
             ChunkReader.Step step = reader.readChunk(
-                    List.of(ByteBuffer.wrap(input)),
+                    List.of(ByteBuffer.wrap(input.bytes())),
                     /* isLastInput= */ true,
                     encoder.getPlan().createSplitter(),
                     workspace);
@@ -110,23 +130,21 @@ public final class RowPathWarmUp {
         }
     }
 
-    private static byte[] generateRows() {
-        var random = new SplittableRandom(0);
-        var text = new StringBuilder();
-        for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
-            String day = "2025-01-" + random.nextInt(10, 12);
-            text.append(String.join(
-                            ",",
-                            Long.toString(random.nextLong(1L << 40)),
-                            Integer.toString(random.nextInt(-10, 1_000)),
-                            "code-" + random.nextInt(10_000, 15_000),
-                            day + " 12:30:" + random.nextInt(10, 60) + "." + random.nextInt(100, 1_000),
-                            day,
-                            random.nextInt(1_000) + "." + random.nextInt(10, 100),
-                            random.nextBoolean() ? "\\N" : Integer.toString(random.nextInt(1 << 24)),
-                            random.nextBoolean() ? "\\N" : "k".repeat(random.nextInt(1, 20))))
-                    .append('\n');
-        }
-        return text.toString().getBytes(UTF_8);
+    private static List<String> generateFields(SplittableRandom random) {
+        String day = "2025-01-" + random.nextInt(10, 12);
+        return List.of(
+                Long.toString(random.nextLong(1L << 40)),
+                Integer.toString(random.nextInt(-10, 1_000)),
+                "code-" + random.nextInt(10_000, 15_000),
+                day + " 12:30:" + random.nextInt(10, 60) + "." + random.nextInt(100, 1_000),
+                day,
+                random.nextInt(1_000) + "." + random.nextInt(10, 100),
+                random.nextBoolean() ? "\\N" : Integer.toString(random.nextInt(1 << 24)),
+                random.nextBoolean() ? "\\N" : "k".repeat(random.nextInt(1, 20)));
+    }
+
+    private static String formatJson(List<String> fields) {
+        return """
+                {"id":%s,"number":%s,"code":"%s","time":"%s","day":"%s","amount":%s,"reference":"%s","kind":"%s"}""".formatted(fields.toArray()).replace("\"\\N\"", "null");
     }
 }
