@@ -71,3 +71,37 @@ round trip, and were refused. Merges under 64 KiB are not claimed.
 
 A fetch took two more messages and three worker tasks per peer, so results of up to 512 KiB now travel in the announcement.
 That gain was not measured by itself.
+
+## Cheaper merges
+
+Each round of a merge copied and sorted the strings of its rows, and decoded one block per input again. A merge now builds one sorted
+dictionary per column first, unless the column has over 262,144 distinct strings or the dictionaries exceed the merge's memory.
+Thread CPU time in ns per row, best of at least 7 rounds on a busy machine:
+
+| 96 inputs of | Before | Merged dictionaries, and only selected rows decoded | And rounds of twice the size |
+|---|--:|--:|--:|
+| 39,000 rows | 360 | 199 | 157 |
+| 9,700 rows | 215 | 156 | 127 |
+| 1,260 rows | 108 | 104 | 121 |
+
+In a cluster of 24 nodes a merge still costs about 210 ns per row. Decoding, encoding and sorting take a fifth to a quarter each, and the dictionaries a sixth.
+
+## Fewer merges
+
+With [shared tablets](shared-tablets.md), one merge of 64 load segments gives about 30 MB. Four things still caused a second pass or a copy:
+
+| Cause | Change |
+|---|---|
+| Each merge had an equal share of the memory, which cut it into outputs of 14 MB | A merge takes what is free |
+| Results counted toward the limits of 64 and 20 | Segments from 8 MB have their own limit of 256 |
+| On 240 nodes a hot tablet gets a load every 4 s, so it always looked idle after 2 s | The delay is ten times the replica's mean interval, up to a minute |
+| For the same reason, every log file was copied before its segments were merged | The same rule for the log |
+
+Together they took the rewrites of a 20 GB run from about 2.0 to 1.08; they were not measured one by one. `CompactionPolicyTest` runs the policy for
+a day of 4,000 pushes a minute: 1.97 rewrites with 32 buckets, 1.76 with 256 and 1.15 with 1,024. So a benchmark of 30 GB omits up to one
+merge pass, about 2.5 ms per input MB.
+
+An announcement that overtook the publish of its versions was dropped, and the peer merged again. A test that delays publishes confirmed it.
+
+Merge results of over 2 MB are now written with direct I/O. In a virtual machine, a new page of the page cache costs a fault on the host: the
+system time of the merging and copying threads fell from 1.3 to 0.6 ms per input MB, together with the one-pass copy of aaa609c.
