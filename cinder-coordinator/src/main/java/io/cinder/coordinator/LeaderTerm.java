@@ -117,7 +117,7 @@ final class LeaderTerm {
                 new MoveSupervisor(
                         state.nodes(), state.tablets(), heartbeats, preparedParts, config.tabletRemovalDelay()),
                 routineTasks::runPass,
-                new LabelSweeper(state.labels(), environment.random()),
+                new LabelSweeper(state.labels(), state.catalog(), environment.random()),
                 nowMillis -> state.tabletRemover()
                         .planRemovals(nowMillis - config.tabletRemovalDelay().toMillis()),
                 nowMillis -> state.history()
@@ -152,7 +152,8 @@ final class LeaderTerm {
                 heartbeats
                         .findReport(heartbeat.incarnation().nodeId())
                         .orElseThrow()
-                        .needsAllSizes());
+                        .needsAllSizes(),
+                state.feed().getLastEventIndex(heartbeat.incarnation().nodeId()));
     }
 
     List<GetClusterStatus.NodeStatus> describeNodes() {

@@ -2,6 +2,7 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.store.KeyValueStore.Keyspace;
 import io.cinder.core.id.TransactionId;
@@ -68,6 +69,21 @@ class LabelTest {
         assertThat(cluster.group.getLeader().countRecords(KeyValueStore.Keyspace.LABELS))
                 .isOne();
         assertThat(cluster.readLabel(table, "batch-1").state()).isEqualTo(LabelState.VISIBLE);
+    }
+
+    @Test
+    void scansNoLabelsUntilTableIsDropped() {
+        var store = (InMemoryStore) cluster.group.getLeader().store();
+        cluster.advanceSeconds(2);
+        int initialScanCount = store.getScanCount(Keyspace.LABELS);
+
+        cluster.commitLoad(table, "batch", 0);
+        cluster.advanceSeconds(10);
+        assertThat(store.getScanCount(Keyspace.LABELS)).isEqualTo(initialScanCount);
+
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, false));
+        cluster.advanceSeconds(1);
+        assertThat(cluster.group.getLeader().countRecords(Keyspace.LABELS)).isZero();
     }
 
     @Test

@@ -186,7 +186,7 @@ public final class StorageService {
             maintenance.addJob(reclaimer::reclaimFiles);
         }
         maintenance.addJob(metrics::refreshStatistics);
-        var heartbeats = new HeartbeatSender(context, replicas, this::handleFencing);
+        var heartbeats = new HeartbeatSender(context, replicas, subscriber::recordEventIndex, this::handleFencing);
         maintenance.addJob(() -> heartbeats.sendHeartbeat(
                 subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics()));
     }

@@ -247,7 +247,8 @@ final class FakeCoordinator {
                 !applicable,
                 incarnationsByNonce.size(),
                 null,
-                fullReport != 0 && fullReport < known.firstSequenceNumber());
+                fullReport != 0 && fullReport < known.firstSequenceNumber(),
+                events.size());
     }
 
     private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {

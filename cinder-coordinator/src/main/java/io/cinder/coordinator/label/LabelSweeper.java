@@ -1,29 +1,44 @@
 package io.cinder.coordinator.label;
 
 import com.google.common.primitives.Bytes;
+import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /// Cycles through the label table, and deletes the records of dropped tables and those past their table's retention.
+///
+/// Unless a table has a retention, only a change to the catalog can expire a label, so only that starts another cycle.
 public final class LabelSweeper implements LeaderTask {
     /// At four passes a second, one cycle over 100 million labels takes 14 hours.
     private static final int MAX_RECORDS_PER_PASS = 500;
 
     private final LabelTable labels;
+    private final CatalogState catalog;
     private byte[] cursor = new byte[LabelTable.KEY_BYTES];
     private int visitedCount;
 
-    public LabelSweeper(LabelTable labels, RandomGenerator random) {
+    /// The version of the catalog when a cycle last started at the first key.
+    private long sweptCatalogVersion = -1;
+
+    public LabelSweeper(LabelTable labels, CatalogState catalog, RandomGenerator random) {
         this.labels = labels;
+        this.catalog = catalog;
         // A random start reaches every key even if no leader lasts for a whole cycle.
         random.nextBytes(cursor);
     }
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
+        if (cursor.length == 0) {
+            if (!isCycleDue()) {
+                return List.of();
+            }
+            sweptCatalogVersion = catalog.getCatalog().version();
+        }
         var expiredKeys = new ArrayList<byte[]>();
         byte[] fromKey = cursor;
         cursor = new byte[0];
@@ -40,5 +55,13 @@ public final class LabelSweeper implements LeaderTask {
             return false;
         });
         return expiredKeys.isEmpty() ? List.of() : List.of(new LabelTable.DeleteLabels(expiredKeys));
+    }
+
+    private boolean isCycleDue() {
+        Catalog current = catalog.getCatalog();
+        return current.version() != sweptCatalogVersion
+                || current.tables().stream()
+                        .anyMatch(
+                                table -> table.definition().findLabelRetention().isPresent());
     }
 }

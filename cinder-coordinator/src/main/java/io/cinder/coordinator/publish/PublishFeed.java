@@ -95,6 +95,17 @@ public final class PublishFeed {
                 entry -> new Item(entry.stamp(), entry.createEvent().apply(nodeId))));
     }
 
+    /// Returns the log index of the node's newest event, even if that has been evicted, or 0.
+    public long getLastEventIndex(NodeId nodeId) {
+        NodeFeed feed = nodeFeeds.get(nodeId.value());
+        if (feed == null) {
+            return 0;
+        }
+        return feed.entries.isEmpty()
+                ? feed.evictedThroughIndex
+                : feed.entries.getLast().stamp().logIndex();
+    }
+
     int getEpoch() {
         return store.getEpoch();
     }

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.store;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -27,6 +29,7 @@ public final class InMemoryStore implements CheckpointStore {
     record Contents(List<Mutation> entries) {}
 
     private final Disk disk;
+    private final Multiset<Keyspace> scans = EnumMultiset.create(Keyspace.class);
     private final Map<Keyspace, NavigableMap<byte[], byte[]>> keyspaces = new EnumMap<>(Keyspace.class);
     private final Set<Keyspace> corruptKeyspaces = EnumSet.noneOf(Keyspace.class);
     private Consumer<CinderException> readFailureListener = _ -> {};
@@ -49,8 +52,13 @@ public final class InMemoryStore implements CheckpointStore {
         return keyspaces.get(keyspace).get(key);
     }
 
+    public int getScanCount(Keyspace keyspace) {
+        return scans.count(keyspace);
+    }
+
     @Override
     public void scanRange(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor) {
+        scans.add(keyspace);
         checkIntact(keyspace);
         for (Map.Entry<byte[], byte[]> entry :
                 keyspaces.get(keyspace).tailMap(fromKey).entrySet()) {

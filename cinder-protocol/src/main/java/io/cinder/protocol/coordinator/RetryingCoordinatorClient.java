@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
@@ -67,7 +68,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     private final LogPositionTracker positionTracker;
     private final Set<PendingCall<?>> pendingCalls = new LinkedHashSet<>();
     private @Nullable LeaderRoute leaderRoute;
-    private boolean checkScheduled;
+    private @Nullable Cancellable checkTimer;
     private long nextProbeNanos;
     private long nextLeaderProbeNanos;
     private long nextAlternativeProbeNanos;
@@ -93,7 +94,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     public <R> CompletableFuture<R> call(LeaderRequest<R> request, Duration timeout) {
         var call = new PendingCall<>(request, timeout);
         pendingCalls.add(call);
-        scheduleCheck();
+        updateCheckTimer();
         if (leaderRoute == null) {
             probeCoordinators();
         } else {
@@ -123,20 +124,23 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
     }
 
-    private void scheduleCheck() {
-        if (!checkScheduled && !pendingCalls.isEmpty()) {
-            checkScheduled = true;
-            scheduler.schedule(PROBE_INTERVAL, this::checkPendingCalls);
+    /// Runs the timer only while calls are pending, so that an answered heartbeat does not wake an idle node again.
+    private void updateCheckTimer() {
+        if (checkTimer == null && !pendingCalls.isEmpty()) {
+            checkTimer = scheduler.schedule(PROBE_INTERVAL, this::checkPendingCalls);
+        } else if (checkTimer != null && pendingCalls.isEmpty()) {
+            checkTimer.cancel();
+            checkTimer = null;
         }
     }
 
     private void checkPendingCalls() {
-        checkScheduled = false;
+        checkTimer = null;
         List.copyOf(pendingCalls).forEach(PendingCall::failIfExpired);
         if (pendingCalls.stream().anyMatch(PendingCall::isStalled)) {
             probeCoordinators();
         }
-        scheduleCheck();
+        updateCheckTimer();
     }
 
     /// Slow coordinators would become slower if all nodes probed them in every round. The leader's answer matters only
@@ -291,6 +295,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                             positionTracker.recordPosition(heartbeat.position(), openChannel(route));
                         }
                         pendingCalls.remove(this);
+                        updateCheckTimer();
                         result.complete(response);
                     },
                     failure -> {
@@ -325,6 +330,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
         private void failCall(CinderException failure) {
             pendingCalls.remove(this);
+            updateCheckTimer();
             result.completeExceptionally(failure);
         }
     }

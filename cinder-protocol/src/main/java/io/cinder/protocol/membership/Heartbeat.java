@@ -49,9 +49,11 @@ public record Heartbeat(
     /// @param metadataVersion the log index of the last change to the catalog or the nodes
     /// @param position the last entry that the leader has applied; null before feature level 2
     /// @param needsAllSizes the last full report went to another leader
+    /// @param eventIndex the log index of the newest publish event for the node, or 0 if the leader knows none
     public record Response(
             boolean needsAllGaps,
             long metadataVersion,
             @Nullable CommittedPosition position,
-            boolean needsAllSizes) {}
+            boolean needsAllSizes,
+            long eventIndex) {}
 }

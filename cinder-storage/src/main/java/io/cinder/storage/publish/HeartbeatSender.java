@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class HeartbeatSender {
 
     private final NodeContext context;
 
+    private final LongConsumer onEventIndex;
     private final Consumer<CinderException> onFenced;
     private final SizeReporter sizes;
     private long sequenceNumber;
@@ -38,10 +40,12 @@ public final class HeartbeatSender {
     private long refreshedMetadataVersion = -1;
     private boolean refreshingMetadata;
 
+    /// @param onEventIndex receives [Heartbeat.Response#eventIndex]
     /// @param onFenced is called if a later incarnation of this node has registered
-    public HeartbeatSender(NodeContext context, ReplicaStore replicas, Consumer<CinderException> onFenced) {
+    public HeartbeatSender(
+            NodeContext context, ReplicaStore replicas, LongConsumer onEventIndex, Consumer<CinderException> onFenced) {
         this.context = context;
-
+        this.onEventIndex = onEventIndex;
         this.onFenced = onFenced;
         this.sizes = new SizeReporter(replicas);
     }
@@ -88,6 +92,7 @@ public final class HeartbeatSender {
         sending = false;
         acknowledgedSequenceNumber = response.needsAllGaps() ? 0 : sequenceNumber;
         acknowledgedGaps = reportedGaps;
+        onEventIndex.accept(response.eventIndex());
         if (response.needsAllSizes()) {
             sizes.startFullReport();
         }

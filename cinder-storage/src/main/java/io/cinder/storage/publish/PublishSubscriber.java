@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /// Follows the committed log, from whichever coordinator answers first. It belongs to the event loop.
 ///
-/// A *round* asks for the events after the applied index. It starts with the coordinator that won the previous round,
-/// adds the others if that one is silent, and ends with the first response that advances the index.
+/// A *round* asks for the events after the applied index. It polls the coordinator that won the previous round,
+/// and ends with the first response that advances the index. It adds the other coordinators only if that one fails, or
+/// lacks an event that a heartbeat or a read has reported. So a node without events has one open poll.
 public final class PublishSubscriber {
     private static final Logger LOG = LoggerFactory.getLogger(PublishSubscriber.class);
     /// Batches events when nothing waits for them. A waiting read skips the delay.
@@ -42,9 +43,6 @@ public final class PublishSubscriber {
     /// So many prepares also end the delay, because a larger batch would add a burst of segments to a hot replica.
     private static final int MAX_PREPARES_PER_ROUND = 16;
 
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
-    /// A round asks every coordinator this often, so that one which answers promptly but lags is replaced.
-    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(1500);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -62,7 +60,7 @@ public final class PublishSubscriber {
     private long phaseNumber;
     private Cancellable timer = () -> {};
     private @Nullable Address preferredCoordinator;
-    private long lastProbeNanos;
+    private long reportedEventIndex;
     private long appliedIndex;
     private int dataEpoch;
     private int roundPrepareCount;
@@ -126,6 +124,15 @@ public final class PublishSubscriber {
     public void recordPrepare() {
         if (++roundPrepareCount >= MAX_PREPARES_PER_ROUND) {
             pollImmediately();
+        }
+    }
+
+    /// Notes the log index of this node's newest event on the leader, which reveals a coordinator that is paused or
+    /// lags.
+    public void recordEventIndex(long logIndex) {
+        reportedEventIndex = logIndex;
+        if (phase == Phase.POLLING && appliedIndex < logIndex) {
+            pollAllCoordinators();
         }
     }
 
@@ -234,18 +241,11 @@ public final class PublishSubscriber {
     private void startRound() {
         enterPhase(Phase.POLLING);
         roundPrepareCount = 0;
-        scheduleHedge();
-        long nowNanos = scheduler.getNanoTime();
-        if (preferredCoordinator == null || nowNanos - lastProbeNanos >= PROBE_INTERVAL.toNanos()) {
-            lastProbeNanos = nowNanos;
+        if (preferredCoordinator == null) {
             pollAllCoordinators();
         } else {
             pollCoordinator(preferredCoordinator);
         }
-    }
-
-    private void scheduleHedge() {
-        polls.scheduleHedge(HEDGE_DELAY, this::pollAllCoordinators);
     }
 
     private void pollCoordinator(Address address) {
@@ -263,20 +263,21 @@ public final class PublishSubscriber {
                         case PollPublishes.Truncated _ -> readAssignments();
                     }
                 },
-                // While every coordinator has an open poll, an idle node needs no timer.
-                _ -> scheduleHedge());
+                _ -> polls.scheduleHedge(RETRY_DELAY, this::pollAllCoordinators));
     }
 
     private void applyEvents(Address source, PollPublishes.Events response) {
         if (response.throughIndex() <= appliedIndex) {
 
-            pollCoordinator(source);
+            // The source may be cut off from its leader, and a leader of release 0.1.0 reports no event index.
+            List<Address> addresses = context.coordinator().getCoordinatorAddresses();
+            pollCoordinator(addresses.get((addresses.indexOf(source) + 1) % addresses.size()));
             return;
         }
         enterPhase(Phase.BETWEEN_ROUNDS);
         response.events().forEach(applier::applyEvent);
         appliedIndex = response.throughIndex();
-        preferredCoordinator = source;
+        preferredCoordinator = appliedIndex < reportedEventIndex ? null : source;
         timer = scheduler.schedule(
                 roundPrepareCount < MAX_PREPARES_PER_ROUND ? getRoundDelay() : Duration.ZERO, this::startRound);
     }
