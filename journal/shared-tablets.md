@@ -33,8 +33,8 @@ runs in this order on one cluster, so the JIT's share falls from row to row: 36,
 | Shared, 32 buckets, late rows in 30 partitions | 89 | 182 | 1.02 | 9.8 |
 
 The row for tablet groups is `--buckets 8 --tablet-per-bucket`. That is their whole write path, with the same merges, but without the
-leading bucket column, the splits and the merged dictionaries; its lookup is therefore too slow, and its merges about a
-quarter too costly. That design stays available as `"shared_tablets" = "false"`, because its lookups ask one node.
+leading bucket column, the splits and the merged dictionaries; its lookup is therefore too slow, and its merges too
+costly by an estimated quarter. That design stays available as `"shared_tablets" = "false"`, because its lookups ask one node.
 
 **Ingest tablets were not built.** Their push and their first merge are those of the shared rows above. The shuffle then cuts each
 merged segment of 30 MB into one of 1 MB or 30 KB per bucket, and these need one or two more merges at 2 ms per input MB each. So

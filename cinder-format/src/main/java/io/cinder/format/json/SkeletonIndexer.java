@@ -61,7 +61,7 @@ final class SkeletonIndexer {
     }
 
     private static boolean hasPlainSeparator(byte[] buffer, Template template) {
-        int position = ByteSearch.skipWhitespace(buffer, template.end(), template.nextStart());
+        int position = ByteSearch.skipWhitespace(buffer, /* start= */ template.end(), /* end= */ template.nextStart());
         return position == template.nextStart()
                 || (buffer[position] == ','
                         && ByteSearch.skipWhitespace(buffer, position + 1, template.nextStart())

@@ -2,7 +2,6 @@ package io.cinder.query.routing;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
-import io.cinder.query.scan.ScanRequest;
 import java.util.List;
 
 /// A tablet to read, at its version in the query's snapshot.
