@@ -1,11 +1,8 @@
 package io.cinder.format.convert;
 
-import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
-import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -13,7 +10,8 @@ import jdk.incubator.vector.VectorSpecies;
 /// Parses a column of numbers of up to 16 bytes with the Vector API, one number in each lane. It accepts an optional
 /// minus sign, digits, and exactly `scale` fractional digits. Holds only scratch arrays; not thread-safe.
 ///
-/// No vector crosses a method boundary, because the JIT allocates vectors in calls that it does not inline.
+/// No vector crosses a method boundary, because the JIT allocates vectors in calls that it does not inline. Narrower
+/// lanes would multiply faster, but C2 then sometimes allocates each result (journal/row-path.md).
 final class NumberKernel {
     /// The decimal separator must lie in the last word of a number.
     static final int MAX_SCALE = Long.BYTES - 1;
@@ -77,18 +75,14 @@ final class NumberKernel {
             // Move the integer part over the separator, and combine the digits as Digits.parseWord does.
             LongVector digits =
                     text.lanewise(VectorOperators.LSHL, 8).and(integerBytes).or(text.and(~integerBytes));
-            ShortVector pairs = ((ShortVector)
-                            VectorClasses.LONGS.cast(digits).reinterpretShape(ShortVector.SPECIES_PREFERRED, 0))
-                    .mul((short) (10 * 256 + 1))
-                    .lanewise(VectorOperators.LSHR, 8);
-            IntVector halves = ((IntVector)
-                            VectorClasses.SHORTS.cast(pairs).reinterpretShape(IntVector.SPECIES_PREFERRED, 0))
+            digits.mul(10 * 256 + 1)
+                    .lanewise(VectorOperators.LSHR, 8)
+                    .and(0x00FF_00FF_00FF_00FFL)
                     .mul(100 * 65_536 + 1)
-                    .lanewise(VectorOperators.LSHR, 16);
-            LongVector quads = (LongVector) VectorClasses.INTEGERS.cast(halves).reinterpretShape(SPECIES, 0);
-            quads.and(0xFFFF)
-                    .mul(10_000)
-                    .add(quads.lanewise(VectorOperators.LSHR, 32))
+                    .lanewise(VectorOperators.LSHR, 16)
+                    .and(0x0000_FFFF_0000_FFFFL)
+                    .mul((10_000L << 32) + 1)
+                    .lanewise(VectorOperators.LSHR, 32)
                     .add(NEGATIVE_FLAG, negative)
                     .blend(INVALID_FLAG, errors.compare(VectorOperators.NE, 0))
                     .intoArray(target, row);

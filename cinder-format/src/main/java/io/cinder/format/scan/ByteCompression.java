@@ -75,7 +75,8 @@ public final class ByteCompression {
                 end += Long.bitCount(mask);
                 do {
                     ByteVector lanes = LANE_INDEXES.compress(VectorMask.fromLong(BYTES, mask));
-                    ((IntVector) VectorClasses.BYTES.cast(lanes).convertShape(VectorOperators.B2I, POSITIONS, 0))
+                    VectorClasses.INTEGERS
+                            .cast(VectorClasses.BYTES.cast(lanes).convertShape(VectorOperators.B2I, POSITIONS, 0))
                             .add(start + index * ByteMasks.BLOCK_BYTES)
                             .intoArray(positions, next);
                     next += POSITION_COUNT;

@@ -137,6 +137,8 @@ final class Xxh3Stream {
                 : ByteVector.SPECIES_PREFERRED;
         private static final Class<? extends ByteVector> BYTE_CLASS = VectorClasses.getByteClass(BYTES);
         private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
+        private static final Class<? extends LongVector> LONG_CLASS =
+                LongVector.zero(LONGS).getClass();
         private static final int LANE_COUNT = LONGS.length();
         private static final VectorShuffle<Long> SWAP_PAIRS = VectorShuffle.fromOp(LONGS, lane -> lane ^ 1);
 
@@ -147,10 +149,10 @@ final class Xxh3Stream {
                 LongVector sum = LongVector.fromArray(LONGS, sums, lane);
                 LongVector wordSum = LongVector.zero(LONGS);
                 for (int stripe = 0; stripe < STRIPES_PER_BLOCK; stripe++) {
-                    LongVector words = (LongVector) BYTE_CLASS
+                    LongVector words = LONG_CLASS.cast(BYTE_CLASS
                             .cast(ByteVector.fromArray(
                                     BYTES, bytes, offset + STRIPE_BYTES * stripe + Long.BYTES * lane))
-                            .reinterpretShape(LONGS, 0);
+                            .reinterpretShape(LONGS, 0));
                     LongVector keyed =
                             words.lanewise(VectorOperators.XOR, LongVector.fromArray(LONGS, SECRET, stripe + lane));
                     wordSum = wordSum.add(words);

@@ -66,7 +66,8 @@ final class VectorBitPacker {
                     .selectFrom(offsets)
                     .lanewise(VectorOperators.LSHR, skippedBits)
                     .or(firstLanes.add(1).selectFrom(windows).mul(windowFactors));
-            ((ByteVector) VectorClasses.INTEGERS.cast(words).reinterpretShape(ByteVector.SPECIES_PREFERRED, 0))
+            VectorClasses.BYTES
+                    .cast(VectorClasses.INTEGERS.cast(words).reinterpretShape(ByteVector.SPECIES_PREFERRED, 0))
                     .intoArray(bytes, position + (index >> 3) * bitWidth);
         }
     }

@@ -56,7 +56,8 @@ final class VectorBitUnpacker {
             ByteVector packed =
                     VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, bytes, position + (bitOffset >>> 3)));
             IntVector wordPairs = words.selectFrom(packed.reinterpretShape(INTEGERS, 0));
-            ((LongVector) VectorClasses.INTEGERS.cast(wordPairs).reinterpretShape(LONGS, 0))
+            VectorClasses.LONGS
+                    .cast(VectorClasses.INTEGERS.cast(wordPairs).reinterpretShape(LONGS, 0))
                     .lanewise(VectorOperators.LSHR, shifts.add(bitOffset & 7))
                     .and(mask)
                     .add(base)
