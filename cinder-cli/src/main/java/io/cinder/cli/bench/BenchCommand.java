@@ -7,12 +7,14 @@ import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.cluster.TemporaryCluster;
 import io.cinder.cli.command.ConnectionOptions;
 import io.cinder.cli.support.BaseCommand;
+import io.cinder.cli.workload.RequestSamples;
 import io.cinder.cli.workload.SalesDatabase;
 import io.cinder.cli.workload.SalesTable;
 import io.cinder.cli.workload.Traffic;
 import io.cinder.client.ClientConfig;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Option;
         description =
                 "Measure pushes and queries, and check every answer. Without --dir or --url, it starts a temporary cluster. The last line of output is JSON.")
 public final class BenchCommand extends BaseCommand {
+    private static final Duration CAPACITY_DURATION = Duration.ofSeconds(10);
+
     @Mixin
     BenchOptions options = new BenchOptions();
 
@@ -78,6 +82,9 @@ public final class BenchCommand extends BaseCommand {
                 context.requireLocalCluster().backUpDisks();
             }
             warmUp(context);
+            if (options.utilization > 0) {
+                setRateFromCapacity(context);
+            }
             getErrorOutput().printf("Running scenario %s in database %s...%n", options.scenario, database.getName());
             options.scenario.run(context);
             context.closeNodeConnections();
@@ -97,13 +104,29 @@ public final class BenchCommand extends BaseCommand {
             return;
         }
         getErrorOutput().printf("Warming up for %d s...%n", options.warmup.toSeconds());
-        SalesTable table = context.database().createTable("warmup", options.getShape(), ~options.seed);
-        try (Traffic traffic = context.startTraffic(table, context.getNodeIndexes(), Long.MAX_VALUE)) {
-            traffic.runFor(options.warmup);
+        runOnNewTable(context, "warmup", options.warmup);
+    }
+
+    private void setRateFromCapacity(BenchContext context) {
+        getErrorOutput().println("Measuring the capacity...");
+        double capacity = runOnNewTable(context, "capacity", CAPACITY_DURATION).getRatePerSecond();
+        options.pushesPerSecond = options.utilization * capacity;
+        context.report().addFigure("capacityLoadsPerSecond", capacity);
+        context.report().addSetting("rate", options.pushesPerSecond);
+    }
+
+    /// Returns the pushes.
+    private RequestSamples runOnNewTable(BenchContext context, String tableName, Duration duration) {
+        SalesTable table = context.database().createTable(tableName, options.getShape(), ~options.seed);
+        Traffic traffic = context.startTraffic(table, context.getNodeIndexes(), Long.MAX_VALUE);
+        try (traffic) {
+            traffic.runFor(duration);
         }
         if (!context.monitor().waitUntilSettled()) {
-            getErrorOutput().println("The warm-up has not settled, so the measurement includes some of its work.");
+            getErrorOutput()
+                    .printf("Table %s has not settled, so the measurement includes some of its work.%n", tableName);
         }
+        return traffic.getPushes();
     }
 
     private BenchReport createReport(ClusterMonitor monitor) {

@@ -78,7 +78,8 @@ record BenchContext(
     }
 
     /// Runs `recovery` while each replica number is read, and reports how long the replicas take to catch up.
-    void measureRecovery(Runnable recovery) {
+    /// Returns the time at which `recovery` ended.
+    long measureRecovery(Runnable recovery) {
 
         try (Traffic reads = createTraffic(table, List.of(0))) {
             IntStream.range(0, database.getReplicaCount())
@@ -86,8 +87,10 @@ record BenchContext(
                             reads.startQueries(REPLICA_READS_PER_SECOND, OptionalInt.of(replicaNumber)));
             long startNanos = System.nanoTime();
             recovery.run();
+            long endNanos = System.nanoTime();
             requireLocalCluster().waitUntilCaughtUp();
             report.addWithMaximum("catchUpSeconds", Waits.getSecondsSince(startNanos), MAX_CATCH_UP_SECONDS);
+            return endNanos;
         }
     }
 

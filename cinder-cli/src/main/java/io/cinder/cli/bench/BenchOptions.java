@@ -73,6 +73,12 @@ final class BenchOptions {
     double pushesPerSecond;
 
     @Option(
+            names = "--utilization",
+            paramLabel = "RATIO",
+            description = "Measure the rate of the closed-loop clients first, and push open-loop at this share of it.")
+    double utilization;
+
+    @Option(
             names = "--duration",
             paramLabel = "DURATION",
             description = "Length of the measurement, or of each of its phases; steady: 30s.")
@@ -154,6 +160,8 @@ final class BenchOptions {
                 MAX_BATCH_BYTES / (scenario == Scenario.RECONNECT_BURST ? ReconnectBurstScenario.SIZE_SPREAD : 1);
         checkArgument(size > 0 && size <= maxSize, "--batch-size=%s is outside 1..%s bytes", size, maxSize);
         checkArgument(sizeSpread >= 1, "--size-spread=%s must be at least 1", sizeSpread);
+        checkArgument(utilization >= 0 && utilization <= 1, "--utilization=%s is outside 0..1", utilization);
+        checkArgument(utilization == 0 || !isOpenLoop(), "--utilization and --rate exclude each other");
         checkArgument(gatewayCount > 0, "--gateways=%s is not positive", gatewayCount);
         checkArgument(dayCount == null || dayCount > 0, "--days=%s is not positive", dayCount);
         checkArgument(slowRatio >= 0 && slowRatio < 1, "--slow-ratio=%s must be at least 0 and below 1", slowRatio);
@@ -199,6 +207,11 @@ final class BenchOptions {
         return totalBytes == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(Math.ceilDiv(totalBytes, getShape().getMeanBatchBytes()));
+    }
+
+    /// Returns whether the rate is independent of the cluster's capacity, so that absolute latency targets apply.
+    boolean hasFixedRate() {
+        return isOpenLoop() && utilization == 0;
     }
 
     boolean isOpenLoop() {

@@ -25,8 +25,8 @@ record DayScenario(BenchContext context) {
     private static final int MAX_PUSH_P99_MILLIS = 1_000;
     private static final int MAX_FAULT_PUSH_P99_MILLIS = 3_000;
 
-    /// A fault's window includes the restart and the repairs that follow it.
-    private static final Duration RECOVERY_WINDOW = Duration.ofSeconds(10);
+    private static final Duration SLOW_QUERY_LATENCY = Duration.ofSeconds(2);
+    private static final double MAX_SLOW_QUERY_PERCENT = 0.1;
 
     /// About twelve replicas on each of 240 nodes, so that every node fault affects the file load.
     private static final SalesTable.Shape FILE_TABLE_SHAPE = new SalesTable.Shape(1_000, BodyFormat.CSV, 1_000_000);
@@ -78,7 +78,8 @@ record DayScenario(BenchContext context) {
                 .filter(HistoryEvent.Fault.class::isInstance)
                 .map(HistoryEvent::interval)
                 .map(fault -> pushes.selectOverlapping(
-                        originNanos + fault.startNanos(), originNanos + fault.endNanos() + RECOVERY_WINDOW.toNanos()))
+                        originNanos + fault.startNanos(),
+                        originNanos + fault.endNanos() + ControlRun.RECOVERY_WINDOW.toNanos()))
                 .mapToDouble(window -> window.getPercentileMillis(99))
                 .toArray();
 
@@ -98,6 +99,10 @@ record DayScenario(BenchContext context) {
         report.addFigure("queryP99Ms", queries.getPercentileMillis(99));
         report.addCount("queryCount", queries.getCount());
         report.addExpectingZero("slowQueryCount", queries.countSlowerThan(context.options().requestTimeout));
+        report.addWithMaximum(
+                "queriesOver2sPercent",
+                100.0 * queries.countSlowerThan(SLOW_QUERY_LATENCY) / queries.getCount(),
+                MAX_SLOW_QUERY_PERCENT);
         report.addExpectingZero("failedQueryCount", queries.getFailureCount());
         context.reportPeakMemory();
     }

@@ -8,7 +8,6 @@ import io.cinder.cli.workload.SalesFiles;
 import io.cinder.cli.workload.SalesTable;
 import io.cinder.cli.workload.Traffic;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 
@@ -19,6 +18,9 @@ record FileLoadScenario(BenchContext context) {
     private static final SalesTable.Shape LARGE_SHAPE = new SalesTable.Shape(256, BodyFormat.CSV, 10_000_000);
     private static final int SIZE_RATIO = 10;
     private static final int PEAK_PUSHES_PER_SECOND = 67;
+
+    /// 3 TB in 30 minutes on 240 nodes.
+    private static final double MIN_MEGABYTES_PER_NODE_SECOND = 3e6 / 1_800 / 240;
 
     /// Time counts as linear if it grows at most this much faster than the size.
     private static final double LINEARITY_TOLERANCE = 1.2;
@@ -36,12 +38,12 @@ record FileLoadScenario(BenchContext context) {
                 .resolve(context.database().getName());
         long totalBytes = Objects.requireNonNullElse(context.options().totalBytes, DEFAULT_TOTAL_BYTES);
         try (var files = new SalesFiles(directory, totalBytes, context.options().seed + 1)) {
-            Cost alone = measureAlone(files);
-            measureBesidePushes(files, alone);
+            measureAlone(files);
+            measureBesidePushes(files);
         }
     }
 
-    private Cost measureAlone(SalesFiles files) {
+    private void measureAlone(SalesFiles files) {
         BenchReport report = context.report();
         int smallFileCount = files.getFileCount() / SIZE_RATIO;
         measureLoad("files_warmup", table -> files.loadInto(context.database(), table, smallFileCount));
@@ -66,60 +68,32 @@ record FileLoadScenario(BenchContext context) {
         report.addWithMinimum("mbPerSecond", full.getMegabytesPerSecond(), pushes.getMegabytesPerSecond());
         report.addWithMinimum(
                 "mbPerCpuSecond", full.megabytes() / full.cpuSeconds(), pushes.megabytes() / pushes.cpuSeconds());
-        return full;
     }
 
-    private void measureBesidePushes(SalesFiles files, Cost alone) {
-        Traffic baseline = startPeakTraffic(context.table());
-        try (baseline) {
-            baseline.runFor(context.options().getDuration());
-        }
+    private void measureBesidePushes(SalesFiles files) {
         SalesTable table = context.database().createTable("files_beside_pushes", LARGE_SHAPE, context.options().seed);
-        Traffic beside = startPeakTraffic(context.table());
-        double megabytesPerSecond;
-        try (beside) {
+        try (Traffic traffic = startPeakTraffic(context.table())) {
+            traffic.runFor(context.options().getDuration());
             long startNanos = System.nanoTime();
-            megabytesPerSecond =
-                    files.loadInto(context.database(), table, files.getFileCount()) / Waits.getSecondsSince(startNanos);
-        }
-        table.checkAllReplicas();
-        BenchReport report = context.report();
-        report.addWithMinimum("mbPerSecondBesidePushes", megabytesPerSecond, alone.getMegabytesPerSecond() / 2);
-        report.addWithMaximum(
-                "pushP99Ms",
-                beside.getPushes().getPercentileMillis(99),
-                2 * baseline.getPushes().getPercentileMillis(99));
-        report.addWithMaximum(
-                "queryP99Ms",
-                beside.getQueries().getPercentileMillis(99),
-                2 * baseline.getQueries().getPercentileMillis(99));
-        measureControl(Duration.ofSeconds((long) Math.ceil(beside.getPushes().getElapsedSeconds())));
-    }
+            double megabytes = files.loadInto(context.database(), table, files.getFileCount());
+            long commitNanos = System.nanoTime();
+            context.report()
+                    .addWithMinimum(
+                            "mbPerSecondBesidePushes",
+                            megabytes / Waits.getSecondsSince(startNanos),
+                            MIN_MEGABYTES_PER_NODE_SECOND * context.database().getNodeCount());
+            traffic.runFor(ControlRun.RECOVERY_WINDOW);
+            long endNanos = System.nanoTime();
+            traffic.stop();
+            table.checkAllReplicas();
 
-    /// Repeats both phases on a new table, without the file load. The pushes make the queried table several times
-    /// larger than it was in the baseline, and these figures show what that costs by itself.
-    private void measureControl(Duration loadDuration) {
-        SalesTable table =
-                context.database().createTable("control", context.options().getShape(), context.options().seed);
-        Traffic control = startPeakTraffic(table);
-        long startNanos;
-        try (control) {
-            control.runFor(context.options().getDuration());
-            startNanos = System.nanoTime();
-            control.runFor(loadDuration);
+            var control = ControlRun.run(context, traffic, endNanos, this::startPeakTraffic);
+            control.reportWindow("", startNanos, commitNanos, Double.MAX_VALUE);
+            control.reportWindow("Recovery", commitNanos, endNanos, Double.MAX_VALUE);
+            context.report().addExpectingZero("retryCount", traffic.getPushes().getFailureCount());
+            context.report()
+                    .addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());
         }
-        context.report()
-                .addFigure(
-                        "controlPushP99Ms",
-                        control.getPushes()
-                                .selectOverlapping(startNanos, Long.MAX_VALUE)
-                                .getPercentileMillis(99));
-        context.report()
-                .addFigure(
-                        "controlQueryP99Ms",
-                        control.getQueries()
-                                .selectOverlapping(startNanos, Long.MAX_VALUE)
-                                .getPercentileMillis(99));
     }
 
     /// @param load fills a new table, and returns the megabytes of its input
@@ -133,7 +107,7 @@ record FileLoadScenario(BenchContext context) {
                 context.monitor().waitUntilSettled(), "The cluster did not settle after loading table=%s", tableName);
         double cpuSeconds = context.monitor().fetchAllMetrics().getCpuSeconds() - initialCpuSeconds;
         table.checkAllReplicas();
-        context.database().getClient().executeQuery(context.database().getName(), "DROP TABLE IF EXISTS " + tableName);
+        table.drop();
         return new Cost(megabytes, seconds, cpuSeconds);
     }
 

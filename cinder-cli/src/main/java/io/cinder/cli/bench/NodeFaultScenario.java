@@ -5,16 +5,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.support.Waits;
 import io.cinder.cli.workload.RequestSamples;
+import io.cinder.cli.workload.SalesTable;
 import io.cinder.cli.workload.Traffic;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 
-/// Compares the latency on the healthy nodes before a node's fault, during it, and while the node recovers.
+/// Compares the latency on the healthy nodes during a node's fault, and while it recovers, with a [ControlRun].
 ///
 /// The measured clients use only the healthy nodes throughout. If they also used the faulty one, they would wait for
 /// it and so relieve the others. A separate client with one push a second measures retries after the faulty node.
 record NodeFaultScenario(BenchContext context) {
-    private static final int MAX_OPEN_LOOP_P99_MILLIS = 100;
+    private static final int MAX_FIXED_RATE_P99_MILLIS = 100;
+    private static final int MAX_READY_SECONDS = 5;
 
     /// A tenth of the normal speed, with pauses short enough for heartbeats to continue.
     private static final Duration SLOW_PAUSED_TIME = Duration.ofMillis(180);
@@ -42,56 +45,42 @@ record NodeFaultScenario(BenchContext context) {
         int faultyIndex = context.database().getNodeCount() - 1;
         checkArgument(faultyIndex >= 2, "--scenario=%s needs at least 3 nodes", context.options().scenario);
         Duration phaseDuration = context.options().getDuration();
-        try (Traffic traffic = context.startTraffic(
-                        context.table(), context.getNodeIndexes().subList(0, faultyIndex), Long.MAX_VALUE);
+        Function<SalesTable, Traffic> startTraffic =
+                table -> context.startTraffic(table, context.getNodeIndexes().subList(0, faultyIndex), Long.MAX_VALUE);
+        BenchReport report = context.report();
+        try (Traffic traffic = startTraffic.apply(context.table());
                 Traffic probe = context.createTraffic(context.table(), List.of(faultyIndex))) {
             probe.startOpenLoopPushes(1, Long.MAX_VALUE);
             traffic.runFor(phaseDuration);
-            RequestSamples healthyPushes = traffic.getPushes();
-            RequestSamples healthyQueries = traffic.getQueries();
+            report.addFigure("healthyLoadsPerSecond", traffic.getPushes().getRatePerSecond());
+            double healthyPushMillis = traffic.getPushes().getPercentileMillis(99);
+            report.addFigure("healthyPushP99Ms", healthyPushMillis);
+            report.addFigure("healthyQueryP99Ms", traffic.getQueries().getPercentileMillis(99));
             long faultNanos = System.nanoTime();
             fault.run();
             long recoveryNanos = System.nanoTime();
-            long endNanos = recoveryNanos + phaseDuration.toNanos();
-            context.measureRecovery(recovery);
+            long readyNanos = context.measureRecovery(recovery);
+            report.addWithMaximum("readySeconds", (readyNanos - recoveryNanos) / 1e9, MAX_READY_SECONDS);
+            long endNanos = readyNanos + ControlRun.RECOVERY_WINDOW.toNanos();
             Waits.sleepUntil(endNanos);
             traffic.stop();
             probe.stop();
 
-            double maxPushMillis = limitOpenLoop(1.5 * healthyPushes.getPercentileMillis(99) + 20);
-            double maxQueryMillis = limitOpenLoop(2 * healthyQueries.getPercentileMillis(99) + 100);
-            BenchReport report = context.report();
-            report.addFigure("healthyLoadsPerSecond", healthyPushes.getRatePerSecond());
-            report.addFigure("healthyPushP99Ms", healthyPushes.getPercentileMillis(99));
-            reportPhases("PushP99Ms", traffic.getPushes(), faultNanos, recoveryNanos, maxPushMillis);
+            double maxMillis = context.options().hasFixedRate() ? MAX_FIXED_RATE_P99_MILLIS : Double.MAX_VALUE;
+            var control = ControlRun.run(context, traffic, endNanos, startTraffic);
+            control.reportWindow("Fault", faultNanos, recoveryNanos, maxMillis);
+            control.reportWindow("Recovery", recoveryNanos, endNanos, maxMillis);
             report.addFigure("pushMaxMs", traffic.getPushes().getPercentileMillis(100));
-            report.addFigure("healthyQueryP99Ms", healthyQueries.getPercentileMillis(99));
-            reportPhases("QueryP99Ms", traffic.getQueries(), faultNanos, recoveryNanos, maxQueryMillis);
             report.addExpectingZero("retryCount", traffic.getPushes().getFailureCount());
             report.addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());
             RequestSamples retries = probe.getPushes().selectFinalRetries();
             if (retries.getCount() > 0) {
-                report.addWithMaximum("retryOnOtherNodeP99Ms", retries.getPercentileMillis(99), maxPushMillis);
+                report.addWithMaximum(
+                        "retryOnOtherNodeP99Ms",
+                        retries.getPercentileMillis(99),
+                        Math.min(maxMillis, ControlRun.computeLimitMillis(healthyPushMillis)));
             }
         }
-    }
-
-    private void reportPhases(
-            String suffix, RequestSamples samples, long faultNanos, long recoveryNanos, double maxMillis) {
-        context.report()
-                .addWithMaximum(
-                        "fault" + suffix,
-                        samples.selectOverlapping(faultNanos, recoveryNanos).getPercentileMillis(99),
-                        maxMillis);
-        context.report()
-                .addWithMaximum(
-                        "recovery" + suffix,
-                        samples.selectOverlapping(recoveryNanos, Long.MAX_VALUE).getPercentileMillis(99),
-                        maxMillis);
-    }
-
-    private double limitOpenLoop(double maxMillis) {
-        return context.options().isOpenLoop() ? Math.min(maxMillis, MAX_OPEN_LOOP_P99_MILLIS) : maxMillis;
     }
 
     private void runDutyCycle() {

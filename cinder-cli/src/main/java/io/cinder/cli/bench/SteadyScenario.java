@@ -94,9 +94,9 @@ record SteadyScenario(BenchContext context) {
         report.addExpectingZero("failedQueryCount", queries.getFailureCount());
     }
 
-    /// At saturation, latency follows from the number of clients, so only open-loop runs have a target.
+    /// At saturation, latency follows from the number of clients, so only runs at a fixed rate have a target.
     private void reportTailLatency(String name, RequestSamples samples, int maxOpenLoopMillis) {
-        if (context.options().isOpenLoop()) {
+        if (context.options().hasFixedRate()) {
             context.report().addWithMaximum(name, samples.getPercentileMillis(99), maxOpenLoopMillis);
         } else {
             context.report().addFigure(name, samples.getPercentileMillis(99));

@@ -1,7 +1,5 @@
 package io.cinder.cli.workload;
 
-import java.util.random.RandomGenerator;
-
 /// The queries of the workload. Each returns a row count and an amount per group, the largest amount first.
 public enum DashboardQuery {
     /// The selective query: its store has 0.1% of the rows.
@@ -17,12 +15,13 @@ public enum DashboardQuery {
 
     private static final String AGGREGATES = "COUNT(*) AS row_count, SUM(amount) AS total";
 
-    /// Draws the selective query 97% of the time, and each other one 1%.
-    static DashboardQuery drawQuery(RandomGenerator random) {
-        return switch (random.nextInt(100)) {
-            case 0 -> LARGEST_STORE;
-            case 1 -> CATEGORY_TOTALS;
-            case 2 -> GRAND_TOTAL;
+    /// Of any 100 consecutive queries, 97 are selective. With a random mix, p99 would depend on whether the slowest
+    /// query happened to exceed 1%.
+    static DashboardQuery selectQuery(long sequenceNumber) {
+        return switch (Math.floorMod(sequenceNumber, 100)) {
+            case 99 -> LARGEST_STORE;
+            case 66 -> CATEGORY_TOTALS;
+            case 33 -> GRAND_TOTAL;
             default -> SMALL_STORE;
         };
     }

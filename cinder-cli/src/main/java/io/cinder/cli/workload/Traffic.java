@@ -38,6 +38,8 @@ public final class Traffic implements AutoCloseable {
     private final TaskGroup streams = new TaskGroup();
     private final Queue<RequestSample> pushSamples = new LinkedBlockingQueue<>();
     private final Queue<RequestSample> querySamples = new LinkedBlockingQueue<>();
+    private final Queue<RequestSample> selectiveQuerySamples = new LinkedBlockingQueue<>();
+    private final long creationNanos = System.nanoTime();
     private final AtomicLong duplicateCount = new AtomicLong();
     private volatile long stopNanos = Long.MAX_VALUE;
 
@@ -154,6 +156,14 @@ public final class Traffic implements AutoCloseable {
         return new RequestSamples(List.copyOf(querySamples));
     }
 
+    public RequestSamples getSelectiveQueries() {
+        return new RequestSamples(List.copyOf(selectiveQuerySamples));
+    }
+
+    public long getCreationNanos() {
+        return creationNanos;
+    }
+
     public long getDuplicateCount() {
         return duplicateCount.get();
     }
@@ -166,10 +176,14 @@ public final class Traffic implements AutoCloseable {
     private void scheduleQueries(double queriesPerSecond, BiFunction<DashboardQuery, Long, RawResponse> sendQuery) {
         streams.startTask(() ->
                 runSchedule(queriesPerSecond, Long.MAX_VALUE, MAX_IN_FLIGHT_COUNT, (scheduledNanos, sequenceNumber) -> {
-                    DashboardQuery query = DashboardQuery.drawQuery(ThreadLocalRandom.current());
+                    DashboardQuery query = DashboardQuery.selectQuery(sequenceNumber);
                     RawResponse response = sendQuery.apply(query, sequenceNumber);
-                    querySamples.add(new RequestSample(
-                            scheduledNanos, scheduledNanos, response.endNanos(), response.hasSucceeded() ? 0 : 1, 0));
+                    var sample = new RequestSample(
+                            scheduledNanos, scheduledNanos, response.endNanos(), response.hasSucceeded() ? 0 : 1, 0);
+                    querySamples.add(sample);
+                    if (query == DashboardQuery.SMALL_STORE) {
+                        selectiveQuerySamples.add(sample);
+                    }
                 }));
     }
 
