@@ -3,6 +3,8 @@ package io.cinder.coordinator.fileload;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.node.NodeRecord;
@@ -64,6 +66,9 @@ final class MergePhase {
     private final Set<ReplicaKey> mergedReplicas = new HashSet<>();
     private final Map<NodeId, Deque<QueuedTablet>> queues = new TreeMap<>();
 
+    /// The tablets that have pieces; empty for a table without shared tablets.
+    private final SetMultimap<Long, Integer> sharedTabletIndexesByPartitionKey = HashMultimap.create();
+
     /// The tablets that have been assigned to a replica since the queues were filled.
     private final Set<TabletId> assignedTabletIds = new HashSet<>();
 
@@ -77,6 +82,9 @@ final class MergePhase {
         this.revision = job.getRevision();
         this.startNanos = context.scheduler().getNanoTime();
         this.lastNanosWithoutQuorum = startNanos;
+        job.streamResults()
+                .forEach(result -> result.partitionKeys()
+                        .forEach(key -> sharedTabletIndexesByPartitionKey.putAll(key, result.sharedTabletIndexes())));
     }
 
     long getRevision() {
@@ -92,6 +100,7 @@ final class MergePhase {
         assignedTabletIds.clear();
         tablets = partitions.stream()
                 .flatMap(partition -> partition.getTablets().stream())
+                .filter(this::mayHavePieces)
                 .toList();
         boolean hasQuorum = true;
         boolean awaitsHealthyReplica = false;
@@ -186,6 +195,12 @@ final class MergePhase {
                         .toList());
     }
 
+    private boolean mayHavePieces(TabletState tablet) {
+        return sharedTabletIndexesByPartitionKey.isEmpty()
+                || sharedTabletIndexesByPartitionKey.containsEntry(
+                        tablet.getPartition().getKey(), tablet.getBucketIndex());
+    }
+
     /// Merges precede copies, because other replicas wait for them.
     private void queueTablet(TabletState tablet, List<ReplicaKey> merged, List<ReplicaKey> unmerged) {
         FileTask.MergedPart source = merged.stream()
@@ -236,7 +251,9 @@ final class MergePhase {
         }
         List<FileTask.StagedSplit> splits = job.streamResults()
                 .filter(result -> result.partitionKeys().contains(partitionKey))
-                .map(result -> new FileTask.StagedSplit(result.attemptId(), context.findLiveHolders(result)))
+                .map(result -> new FileTask.StagedSplit(
+                        result.attemptId(), context.findLiveHolders(result), result.sharedTabletIndexes()))
+                .filter(split -> buckets.stream().anyMatch(bucket -> split.mayHavePieces(bucket.index())))
                 .toList();
         return new Assignment(
                 node,

@@ -82,6 +82,17 @@ final class PieceBuilder {
         return List.copyOf(partitionKeys);
     }
 
+    /// Requires that all pieces have been taken.
+    List<Integer> getSharedTabletIndexes() {
+        return schema.hasSharedTablets()
+                ? lastPieceIds.keySet().stream()
+                        .map(PieceId::bucketIndex)
+                        .distinct()
+                        .sorted()
+                        .toList()
+                : List.of();
+    }
+
     /// Turns about `maxBytes` of the buffered segments into pieces.
     List<StagePieces.Piece> takePieces(long maxBytes, TaskWorkspace workspace) {
         List<StagePieces.Piece> pieces = new ArrayList<>();

@@ -100,9 +100,22 @@ final class SplitReader implements AutoCloseable {
         }
     }
 
-    FileTaskResult.SplitLoaded createResult(long attemptId, List<NodeIncarnation> holders, List<Long> partitionKeys) {
+    FileTaskResult.SplitLoaded createResult(
+            long attemptId,
+            List<NodeIncarnation> holders,
+            List<Long> partitionKeys,
+            List<Integer> sharedTabletIndexes) {
         return new FileTaskResult.SplitLoaded(
-                attemptId, holders, partitionKeys, startOffset, endOffset, lineCount, counters, firstRejection, error);
+                attemptId,
+                holders,
+                partitionKeys,
+                startOffset,
+                endOffset,
+                lineCount,
+                counters,
+                firstRejection,
+                error,
+                sharedTabletIndexes);
     }
 
     @Override

@@ -108,8 +108,11 @@ final class SplitTask {
             Futures.addCallback(
                     staging,
                     node.environment().scheduler(),
-                    _ -> result.complete(
-                            reader.createResult(attemptId, List.copyOf(holders.values()), pieces.getPartitionKeys())),
+                    _ -> result.complete(reader.createResult(
+                            attemptId,
+                            List.copyOf(holders.values()),
+                            pieces.getPartitionKeys(),
+                            pieces.getSharedTabletIndexes())),
                     result::completeExceptionally);
         }
     }

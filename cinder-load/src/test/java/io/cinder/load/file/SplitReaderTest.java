@@ -114,7 +114,7 @@ class SplitReaderTest {
             while (reader.hasRemaining()) {
                 segments.addAll(reader.readSegments(workspace));
             }
-            return new Result(reader.createResult(1, List.of(), List.of()), segments);
+            return new Result(reader.createResult(1, List.of(), List.of(), List.of()), segments);
         }
     }
 }

@@ -48,5 +48,10 @@ public sealed interface FileTask {
     record MergedPart(NodeIncarnation holder, TabletManifest manifest) {}
 
     /// @param holders each has all pieces of the attempt
-    record StagedSplit(long attemptId, List<NodeIncarnation> holders) {}
+    /// @param sharedTabletIndexes as in [FileTaskResult.SplitLoaded]
+    record StagedSplit(long attemptId, List<NodeIncarnation> holders, List<Integer> sharedTabletIndexes) {
+        public boolean mayHavePieces(int tabletIndex) {
+            return sharedTabletIndexes.isEmpty() || sharedTabletIndexes.contains(tabletIndex);
+        }
+    }
 }

@@ -13,6 +13,7 @@ public sealed interface FileTaskResult {
     /// @param startOffset where the first record of a byte range starts
     /// @param endOffset where its last record ends; right only if `startOffset` is
     /// @param error why the split stopped before its end
+    /// @param sharedTabletIndexes the only tablets of each partition that have pieces; empty without shared tablets
     @TypeId(1)
     record SplitLoaded(
             long attemptId,
@@ -23,7 +24,8 @@ public sealed interface FileTaskResult {
             long lineCount,
             LoadCounters counters,
             @Nullable InputError firstRejection,
-            @Nullable InputError error)
+            @Nullable InputError error,
+            List<Integer> sharedTabletIndexes)
             implements FileTaskResult {}
 
     /// @param manifests one for each tablet of the task; a tablet without rows has no segments

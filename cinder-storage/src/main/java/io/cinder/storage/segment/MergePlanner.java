@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -15,11 +16,23 @@ public final class MergePlanner {
     /// For the merges of a load. Replicas must divide a file load alike, so this does not depend on the heap.
     private static final long LOAD_MEMORY_BYTES = 20 << 20;
 
+    /// Holds 32 MiB of pieces and as much of decoded strings, so that one merge gives a segment of the final size.
+    private static final long SHARED_PIECES_MEMORY_BYTES = 64 << 20;
+
     private MergePlanner() {}
 
     /// Opens the segments of one load and tablet, and divides them with [#partitionInputs]. It blocks.
     public static List<List<Segment>> partitionLoadSegments(List<? extends SegmentSource> sources) {
-        return partitionInputs(sources.stream().map(Segment::open).toList(), segment -> segment, LOAD_MEMORY_BYTES);
+        return partitionSources(sources, LOAD_MEMORY_BYTES);
+    }
+
+    /// Like [#partitionLoadSegments], for the pieces of a file load, whose task has reserved more memory.
+    public static List<List<Segment>> partitionPieces(TableSchema schema, List<? extends SegmentSource> sources) {
+        return partitionSources(sources, schema.hasSharedTablets() ? SHARED_PIECES_MEMORY_BYTES : LOAD_MEMORY_BYTES);
+    }
+
+    private static List<List<Segment>> partitionSources(List<? extends SegmentSource> sources, long maxMemoryBytes) {
+        return partitionInputs(sources.stream().map(Segment::open).toList(), segment -> segment, maxMemoryBytes);
     }
 
     /// Returns the least `maxMemoryBytes` with which [#partitionInputs] keeps all `segments` in one merge.

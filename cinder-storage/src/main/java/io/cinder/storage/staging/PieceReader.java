@@ -55,7 +55,9 @@ final class PieceReader {
 
         this.task = task;
         this.bucketIndex = bucketIndex;
-        this.splits = task.splits().iterator();
+        this.splits = task.splits().stream()
+                .filter(split -> split.mayHavePieces(bucketIndex))
+                .iterator();
     }
 
     boolean hasRemaining() {

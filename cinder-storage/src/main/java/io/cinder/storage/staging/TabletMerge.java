@@ -1,5 +1,7 @@
 package io.cinder.storage.staging;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -19,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/// Merges the pieces of one tablet into a bounded number of segments on disk. It belongs to the event loop.
+/// Merges the pieces of one tablet into segments on disk that need no compaction. It belongs to the event loop.
 ///
 /// The replicas of a tablet must agree on the number of segments. It depends only on the sizes and the order of
 /// the pieces, so the limits here are constants and not settings.
@@ -28,7 +30,10 @@ final class TabletMerge {
     private static final int MAX_GROUP_BYTES = 32 << 20;
     private static final int MAX_GROUP_PIECE_COUNT = 128;
 
-    /// Compaction leaves this many segments alone.
+    /// These pieces give a segment that is too large for compaction, even if merging shrinks them by a third.
+    private static final int MIN_FINAL_GROUP_BYTES = 24 << 20;
+
+    /// Compaction leaves this many smaller segments alone.
     private static final int MAX_SEGMENT_COUNT = 16;
 
     /// A merge from disk holds one row group, about 1 MB, of each input.
@@ -43,6 +48,7 @@ final class TabletMerge {
     private final SegmentArena arena;
     private final CompletableFuture<List<Output>> result = new CompletableFuture<>();
     private final List<Output> outputs = new ArrayList<>();
+    private final List<Output> finalOutputs = new ArrayList<>();
     private List<SegmentSource> group = new ArrayList<>();
     private long groupBytes;
 
@@ -78,9 +84,12 @@ final class TabletMerge {
             continueAfter(pieces.readPiece().thenAccept(piece -> piece.ifPresent(this::addPiece)));
         } else if (!group.isEmpty()) {
             List<SegmentSource> inputs = group;
+            // Without shared tablets, a replica of release 0.1.0 may merge the same pieces.
+            boolean isFinal = schema.hasSharedTablets() && groupBytes >= MIN_FINAL_GROUP_BYTES;
             group = new ArrayList<>();
             groupBytes = 0;
-            continueAfter(mergeSources(inputs).thenAccept(outputs::addAll));
+            continueAfter(mergeSources(inputs)
+                    .thenAccept(merged -> (isFinal && merged.size() == 1 ? finalOutputs : outputs).addAll(merged)));
         } else if (outputs.size() > MAX_SEGMENT_COUNT) {
             // Merges the oldest outputs, which are the smallest, and no more of them than the limit requires.
             int fanIn = Math.min(
@@ -91,7 +100,7 @@ final class TabletMerge {
             oldest.clear();
             continueAfter(mergeSources(inputs).thenAccept(outputs::addAll));
         } else {
-            result.complete(outputs);
+            result.complete(ImmutableList.copyOf(Iterables.concat(finalOutputs, outputs)));
         }
     }
 
@@ -111,7 +120,7 @@ final class TabletMerge {
     private CompletableFuture<List<Output>> mergeSources(List<? extends SegmentSource> sources) {
         return disk.submitTask(WorkClass.BULK, () -> {
             List<Output> merged = new ArrayList<>();
-            for (List<Segment> inputs : MergePlanner.partitionLoadSegments(sources)) {
+            for (List<Segment> inputs : MergePlanner.partitionPieces(schema, sources)) {
                 long rowCount = mergers.mergeLoadSegments(schema, inputs, writer);
                 merged.add(new Output(writer.finishSegment(), Math.toIntExact(rowCount)));
             }
