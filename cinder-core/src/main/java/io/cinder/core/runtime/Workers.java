@@ -15,6 +15,9 @@ public interface Workers {
     /// Returns how many tasks of `workClass` can run at once.
     int getParallelism(WorkClass workClass);
 
+    /// Blocks while bulk work exceeds its share of the processors. A `BULK` task calls it after each step.
+    default void paceBulkTask() {}
+
     /// Gives the waiting and later tasks of `workClass` new threads, because the running ones may never return.
     default void replaceThreads(WorkClass workClass) {}
 }

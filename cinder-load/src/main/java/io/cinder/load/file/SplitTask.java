@@ -120,6 +120,7 @@ final class SplitTask {
     private CompletableFuture<Empty> readChunk() {
         return workspaces.submitTask(WorkClass.BULK, workspace -> {
             pieces.addSegments(reader.readSegments(workspace));
+            node.environment().workers().paceBulkTask();
             return Empty.INSTANCE;
         });
     }

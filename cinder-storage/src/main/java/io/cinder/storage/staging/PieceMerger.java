@@ -142,7 +142,16 @@ public final class PieceMerger {
                 disk,
                 task,
                 bucket,
-                writer -> new TabletMerge(disk, mergers, task.schema(), pieces, writer, arena, isCancelled).start());
+                writer -> new TabletMerge(
+                                context.environment().workers(),
+                                disk,
+                                mergers,
+                                task.schema(),
+                                pieces,
+                                writer,
+                                arena,
+                                isCancelled)
+                        .start());
     }
 
     private CompletableFuture<Void> writePart(

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.SegmentFileWriter;
@@ -39,6 +40,7 @@ final class TabletMerge {
     /// A merge from disk holds one row group, about 1 MB, of each input.
     private static final int MAX_FAN_IN = 64;
 
+    private final Workers nodeWorkers;
     private final StorageDisk disk;
     private final MergerPool mergers;
     private final TableSchema schema;
@@ -55,6 +57,7 @@ final class TabletMerge {
     record Output(StoredSegment segment, int rowCount) {}
 
     TabletMerge(
+            Workers nodeWorkers,
             StorageDisk disk,
             MergerPool mergers,
             TableSchema schema,
@@ -62,6 +65,7 @@ final class TabletMerge {
             SegmentFileWriter writer,
             SegmentArena arena,
             BooleanSupplier isCancelled) {
+        this.nodeWorkers = nodeWorkers;
         this.disk = disk;
         this.mergers = mergers;
         this.schema = schema;
@@ -121,7 +125,10 @@ final class TabletMerge {
         return disk.submitTask(WorkClass.BULK, () -> {
             List<Output> merged = new ArrayList<>();
             for (List<Segment> inputs : MergePlanner.partitionPieces(schema, sources)) {
-                long rowCount = mergers.mergeLoadSegments(schema, inputs, writer);
+                long rowCount = mergers.mergeLoadSegments(schema, inputs, bytes -> {
+                    writer.write(bytes);
+                    nodeWorkers.paceBulkTask();
+                });
                 merged.add(new Output(writer.finishSegment(), Math.toIntExact(rowCount)));
             }
             return merged;

@@ -3,6 +3,8 @@ package io.cinder.core.runtime.system;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
@@ -37,12 +39,14 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private final Scheduler scheduler;
     private final int processorCount;
+    private final BulkPacer bulkPacer;
     private final Map<WorkClass, ThreadPoolExecutor> pools = new ConcurrentHashMap<>();
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
         checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
         this.scheduler = scheduler;
         this.processorCount = processorCount;
+        this.bulkPacer = new BulkPacer(Ticker.systemTicker(), processorCount);
         for (WorkClass workClass : WorkClass.values()) {
             pools.put(workClass, createPool(workClass));
         }
@@ -50,6 +54,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
+        if (workClass == WorkClass.LOAD || workClass == WorkClass.QUERY) {
+            bulkPacer.recordClientTask();
+        }
         CompletableFuture<T> result = new CompletableFuture<>();
         requireNonNull(pools.get(workClass)).execute(() -> {
             try {
@@ -74,6 +81,11 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             // Half of the processors stay free for the work on which a client waits.
             case BACKLOG, BACKGROUND, COPY, BULK, BULK_IO -> Math.max(2, processorCount / 2);
         };
+    }
+
+    @Override
+    public void paceBulkTask() {
+        Uninterruptibles.sleepUninterruptibly(bulkPacer.recordStep(ThreadTimes.measureStep()));
     }
 
     @Override

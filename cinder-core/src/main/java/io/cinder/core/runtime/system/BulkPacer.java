@@ -1,0 +1,73 @@
+package io.cinder.core.runtime.system;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+
+/// Limits the CPU time of bulk work while it competes with clients' requests for processors. Thread-safe.
+///
+/// A low priority is not enough: without idle processors, each of a request's many wakeups waits for a preemption.
+/// The signal is the bulk threads' own time in the run queue, which also reflects CPU quotas and other processes.
+final class BulkPacer {
+    /// With 8 processors, this loads CSV at three times the pace of 3 TB in 30 minutes on 240 nodes.
+    private static final double MIN_PROCESSOR_SHARE = 0.02;
+
+    /// The time in the run queue per CPU time, above which the limit falls.
+    private static final double MAX_WAIT_RATIO = 0.15;
+
+    private static final double DECREASE_FACTOR = 0.6;
+    private static final double INCREASE_FACTOR = 1.25;
+    private static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Ticker clock;
+    private final int processorCount;
+    private volatile long clientTaskNanos;
+    private double allowedProcessorCount;
+
+    /// The time by which the limit covers all recorded CPU time.
+    private long resumeNanos;
+
+    private long intervalStartNanos;
+    private ThreadTimes intervalTimes = ThreadTimes.ZERO;
+
+    BulkPacer(Ticker clock, int processorCount) {
+        this.clock = clock;
+        this.processorCount = processorCount;
+        resumeNanos = clock.read() - IDLE_TIMEOUT_NANOS;
+        clientTaskNanos = resumeNanos;
+        intervalStartNanos = resumeNanos;
+    }
+
+    void recordClientTask() {
+        clientTaskNanos = clock.read();
+    }
+
+    /// Records one step of bulk work, and returns how long its thread must pause.
+    synchronized Duration recordStep(ThreadTimes times) {
+        long nowNanos = clock.read();
+        if (nowNanos - clientTaskNanos >= IDLE_TIMEOUT_NANOS) {
+            return Duration.ZERO;
+        }
+        intervalTimes = intervalTimes.plus(times);
+        if (nowNanos - intervalStartNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+            adjustLimit(nowNanos);
+        }
+        long delayNanos = Math.max(resumeNanos - nowNanos, -times.cpuNanos() - times.waitNanos())
+                + (long) (times.cpuNanos() / allowedProcessorCount);
+        resumeNanos = nowNanos + delayNanos;
+        return Duration.ofNanos(Math.max(0, delayNanos));
+    }
+
+    private void adjustLimit(long nowNanos) {
+        double factor = intervalTimes.waitNanos() > MAX_WAIT_RATIO * intervalTimes.cpuNanos()
+                ? DECREASE_FACTOR
+                : INCREASE_FACTOR;
+        double minCount = MIN_PROCESSOR_SHARE * processorCount;
+        // The limit of an earlier load says nothing about the present traffic.
+        allowedProcessorCount = nowNanos - resumeNanos >= IDLE_TIMEOUT_NANOS
+                ? minCount
+                : Math.clamp(allowedProcessorCount * factor, minCount, processorCount);
+        intervalStartNanos = nowNanos;
+        intervalTimes = ThreadTimes.ZERO;
+    }
+}

@@ -1,0 +1,49 @@
+package io.cinder.core.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class BulkPacerTest {
+    private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
+
+    private long nowNanos;
+    private final BulkPacer pacer = new BulkPacer(
+            new Ticker() {
+                @Override
+                public long read() {
+                    return nowNanos;
+                }
+            },
+            8);
+
+    @Test
+    void neverPausesWithoutClients() {
+        assertThat(measureProcessorUse(false, STEP_NANOS)).isEqualTo(0.5);
+    }
+
+    @Test
+    void keepsMinimumShareUnderContentionAndRecoversAfterIt() {
+        assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
+        assertThat(measureProcessorUse(true, STEP_NANOS)).isBetween(0.16, 0.18);
+        assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
+    }
+
+    /// Returns the mean number of processors that one thread uses in a minute.
+    private double measureProcessorUse(boolean hasClients, long waitNanos) {
+        long startNanos = nowNanos;
+        long cpuNanos = 0;
+        while (nowNanos - startNanos < Duration.ofMinutes(1).toNanos()) {
+            if (hasClients) {
+                pacer.recordClientTask();
+            }
+            nowNanos += STEP_NANOS + waitNanos;
+            cpuNanos += STEP_NANOS;
+            Duration pause = pacer.recordStep(new ThreadTimes(STEP_NANOS, waitNanos));
+            nowNanos += pause.toNanos();
+        }
+        return (double) cpuNanos / (nowNanos - startNanos);
+    }
+}
