@@ -27,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 
 /// Sends one [Prepare] per node, and resends until each tablet has a majority. It belongs to the event loop.
 final class PrepareRound {
+    /// A replica is suspected if it takes twice as long as the majority, and this much more.
+    private static final Duration LATENESS_TOLERANCE = Duration.ofMillis(100);
+
     private final TransactionContext context;
     private final Scheduler scheduler;
     private final TransactionId transactionId;
@@ -38,7 +41,7 @@ final class PrepareRound {
     private final BitSet indexesWithoutMajority = new BitSet();
     private final CompletableFuture<List<Acknowledgement>> result = new CompletableFuture<>();
 
-    private long deadlineNanos;
+    private long startNanos;
     private Cancellable resendTimer = () -> {};
     private String lastError = "none";
 
@@ -85,7 +88,7 @@ final class PrepareRound {
         if (result.isDone() || completeIfSatisfied()) {
             return;
         }
-        deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
+        startNanos = scheduler.getNanoTime();
         resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
         for (PrepareDestination destination : destinations.values()) {
             if (!context.postQuorumBudget().isExhausted(destination.nodeId)) {
@@ -102,7 +105,7 @@ final class PrepareRound {
 
     /// Leaves earlier calls running, so that a node that always needs longer than the interval still counts.
     private void resendRequests() {
-        if (scheduler.getNanoTime() - deadlineNanos >= 0) {
+        if (scheduler.getNanoTime() - startNanos >= timeout.toNanos()) {
             TabletDescriptor tablet = tablets.get(indexesWithoutMajority.nextSetBit(0));
             cancel(new CinderException(
                     ErrorCode.NO_QUORUM,
@@ -287,6 +290,7 @@ final class PrepareRound {
             return false;
         }
         releaseResources();
+        scheduleLatenessCheck();
         List<Acknowledgement> acknowledgements = new ArrayList<>();
         for (PrepareDestination destination : destinations.values()) {
             if (!destination.acknowledgedIndexes.isEmpty()) {
@@ -295,6 +299,17 @@ final class PrepareRound {
         }
         result.complete(acknowledgements);
         return true;
+    }
+
+    /// No load waits for the remaining replicas, but later loads can choose tablets that will need no repair.
+    private void scheduleLatenessCheck() {
+        scheduler.schedule(LATENESS_TOLERANCE.plusNanos(scheduler.getNanoTime() - startNanos), () -> {
+            for (PrepareDestination destination : destinations.values()) {
+                if (destination.runningCallCount > 0) {
+                    context.node().peerHealth().suspectNode(destination.nodeId);
+                }
+            }
+        });
     }
 
     private void releaseResources() {
