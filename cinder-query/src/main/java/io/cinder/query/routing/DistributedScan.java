@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -106,13 +107,21 @@ public final class DistributedScan {
     }
 
     void start(List<ScanTarget> targets) {
-        tablets = targets.stream().map(ScanTablet::new).toList();
+        Multiset<NodeId> preferredNodeIds = HashMultiset.create();
+        tablets = targets.stream()
+                .map(target -> new ScanTablet(target, preferredNodeIds))
+                .toList();
         unreadTabletCount = tablets.size();
         nodeCount = (int) targets.stream()
                 .flatMap(target -> target.nodeIds().stream())
                 .distinct()
                 .count();
-        sendAttempts(tablets, "first");
+        // Only the tablets of avoided nodes move. They come last, to see the other nodes' load.
+        sendAttempts(
+                tablets.stream()
+                        .sorted(Comparator.comparing(tablet -> router.isAvoided(tablet.getPreferredNodeId())))
+                        .toList(),
+                "first");
         scheduleHedge(
                 config.hedgeDelay().multipliedBy(attempts.getPendingKeys().size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
     }

@@ -19,21 +19,31 @@ final class ScanTablet {
     private final List<ScanAttempt> pendingAttempts = new ArrayList<>();
     private boolean isAccepted;
 
-    ScanTablet(ScanTarget target) {
+    /// The replica that reads this tablet while all are healthy, and so has its chunks cached.
+    private final NodeId preferredNodeId;
+
+    /// @param preferredNodeIds those of the scan's earlier tablets; this adds one
+    ScanTablet(ScanTarget target, Multiset<NodeId> preferredNodeIds) {
         this.target = target;
+        preferredNodeId = Collections.min(target.nodeIds(), Comparator.comparingInt(preferredNodeIds::count));
+        preferredNodeIds.add(preferredNodeId);
+    }
+
+    NodeId getPreferredNodeId() {
+        return preferredNodeId;
     }
 
     ScanRequest.TabletVersion getVersion() {
         return new ScanRequest.TabletVersion(target.tabletId(), target.version(), target.excludesOwnBucket());
     }
 
-    /// Ties go to the lowest replica number, so that a repeated query finds its chunks cached.
     Optional<NodeId> chooseNode(Predicate<NodeId> isAvoided, Multiset<NodeId> busyNodeIds) {
         return target.nodeIds().stream()
                 .filter(nodeId -> pendingAttempts.stream()
                         .noneMatch(attempt -> attempt.scan().getNodeId().equals(nodeId)))
                 .min(Comparator.<NodeId>comparingInt(nodeId -> Collections.frequency(failedNodeIds, nodeId))
                         .thenComparing(isAvoided::test)
+                        .thenComparing(nodeId -> !nodeId.equals(preferredNodeId))
                         .thenComparingInt(busyNodeIds::count));
     }
 
