@@ -9,6 +9,7 @@ import io.cinder.core.memory.MemoryBudget;
 import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.system.HeapPrefaulter;
 import io.cinder.core.runtime.system.LocalDisk;
 import io.cinder.core.runtime.system.PooledWorkers;
 import io.cinder.protocol.coordinator.CoordinatorClient;
@@ -131,6 +132,7 @@ final class ServerProcess {
                 options.getAdvertisedAddress(),
                 options.dataDirectory);
         starter.startServices(process);
+        LOG.info("Prefaulted heapBytes={}", HeapPrefaulter.prefaultHeap());
         Uninterruptibles.awaitUninterruptibly(process.stopped);
     }
 

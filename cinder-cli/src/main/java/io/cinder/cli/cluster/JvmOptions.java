@@ -51,13 +51,9 @@ final class JvmOptions {
 
     private static final int SMALL_HEAP_MEBIBYTES = 112;
     private static final int MIN_NODE_HEAP_MEBIBYTES = 512;
-    private static final int MAX_NODE_HEAP_MEBIBYTES = 8192;
+    private static final int MAX_NODE_HEAP_MEBIBYTES = 4096;
     private static final int MIN_REGION_COUNT = 128;
     private static final int MAX_REGION_MEBIBYTES = 32;
-
-    /// Growth touches the new pages within a pause, for up to 4 ms per MiB in a virtual machine. So a heap starts at
-    /// its full size, unless that would delay the start by more than a few seconds.
-    private static final int MAX_INITIAL_HEAP_MEBIBYTES = 2048;
 
     /// Loads keep little alive, so a larger young generation only costs page faults.
     private static final int MAX_YOUNG_MEBIBYTES = 256;
@@ -104,13 +100,8 @@ final class JvmOptions {
     }
 
     private static List<String> chooseCollectorFlags(int heapMebibytes, ClusterOptions options) {
-        int initialMebibytes = Math.min(heapMebibytes, MAX_INITIAL_HEAP_MEBIBYTES);
-        List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMebibytes + "m", "-Xms" + initialMebibytes + "m"));
-        // In a virtual machine, the first use of a page is slow enough to multiply the length of a collection pause.
-        flags.add("-XX:+AlwaysPreTouch");
-        // Growth touches pages within a pause, and cannot make collections rarer, because the young generation is
-        // fixed.
-        flags.add("-XX:GCTimeRatio=1");
+        // A server prefaults a heap of a fixed size, which keeps page faults out of collection pauses.
+        List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes + "m"));
         // An array of half a region or more bypasses the young generation, and load buffers have megabytes.
         int regionMebibytes =
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
