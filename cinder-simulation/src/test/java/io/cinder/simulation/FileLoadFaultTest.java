@@ -48,8 +48,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Injects faults at chosen points of a file load, which random fault schedules reach only rarely.
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class FileLoadFaultTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final int ROW_COUNT = 5_000;
@@ -59,6 +64,9 @@ class FileLoadFaultTest {
     private final Simulation simulation = new Simulation(4);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation);
     private TableDescriptor table;
+
+    @Parameter
+    boolean hasSharedTablets;
 
     @BeforeEach
     void createTable() {
@@ -77,7 +85,15 @@ class FileLoadFaultTest {
         call(new CreateTable(
                 cluster.createRequestId(),
                 "retail",
-                new TableDefinition("sales", schema, 3, Map.of(PartitionTtl.PROPERTY, "30 DAY")),
+                new TableDefinition(
+                        "sales",
+                        schema,
+                        3,
+                        Map.of(
+                                PartitionTtl.PROPERTY,
+                                "30 DAY",
+                                TableDefinition.SHARED_TABLETS_PROPERTY,
+                                String.valueOf(hasSharedTablets))),
                 false));
         table = call(new ReadSnapshot(0, 0, List.of())).catalog().tables().getFirst();
     }
