@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
@@ -36,8 +37,9 @@ import picocli.CommandLine.ScopeType;
         abbreviateSynopsis = true,
         usageHelpWidth = 110,
         versionProvider = Main.VersionProvider.class,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             ClusterCommand.class,
             CoordinatorCommand.class,
             NodeCommand.class,
@@ -49,18 +51,28 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             StressCommand.class,
             CredentialsCommand.class,
-            GenerateCompletion.class,
-        })
-public final class Main {
+            GenerateCompletion.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Describing all commands would take a tenth of a server's start.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        boolean needsAll = named.isEmpty() || named.contains(GenerateCompletion.class);
+        System.exit(createCommandLine(needsAll ? SUBCOMMANDS : named).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        var root = new CommandLine(new Main());
+        subcommands.forEach(root::addSubcommand);
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, Quantities::parseDuration)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine));
