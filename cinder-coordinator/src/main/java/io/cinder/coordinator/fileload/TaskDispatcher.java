@@ -113,7 +113,10 @@ final class TaskDispatcher {
                 },
                 result::completeExceptionally);
         return result.whenComplete((_, failure) -> {
-            worker.runningTaskCount--;
+            // A node's slots vary with its traffic, so an idle one states them again with its next task.
+            if (--worker.runningTaskCount == 0) {
+                worker.slotCount = 1;
+            }
             worker.lastFailure = failure != null && isNeeded.getAsBoolean()
                     ? CinderException.from(failure).getCode()
                     : null;

@@ -18,6 +18,11 @@ public interface Workers {
     /// Blocks while bulk work exceeds its share of the processors. A `BULK` task calls it after each step.
     default void paceBulkTask() {}
 
+    /// Returns how many `BULK` tasks that share keeps busy now.
+    default int getPacedBulkParallelism() {
+        return Integer.MAX_VALUE;
+    }
+
     /// Gives the waiting and later tasks of `workClass` new threads, because the running ones may never return.
     default void replaceThreads(WorkClass workClass) {}
 }

@@ -114,7 +114,9 @@ public final class FileTaskRunner {
                     failure -> releaseSlot(failure.getCode().name()));
             renewLease(request.taskId(), task);
         }
-        return CompletableFuture.completedFuture(new StartFileTask.Response(config.slotCount()));
+        int slotCount =
+                Math.min(config.slotCount(), node.environment().workers().getPacedBulkParallelism());
+        return CompletableFuture.completedFuture(new StartFileTask.Response(slotCount));
     }
 
     private CompletableFuture<PollFileTask.Response> pollTask(PollFileTask request) {

@@ -8,8 +8,11 @@ import java.time.Duration;
 /// A low priority is not enough: without idle processors, each of a request's many wakeups waits for a preemption.
 /// The signal is the bulk threads' own time in the run queue, which also reflects CPU quotas and other processes.
 final class BulkPacer {
-    /// With 8 processors, this loads CSV at three times the pace of 3 TB in 30 minutes on 240 nodes.
-    private static final double MIN_PROCESSOR_SHARE = 0.02;
+    /// This loads CSV at about twice the pace of 3 TB in 30 minutes on 240 nodes.
+    private static final double MIN_PROCESSOR_COUNT = 0.1;
+
+    /// A step that also loads classes takes a hundred times as long as others.
+    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
     /// The time in the run queue per CPU time, above which the limit falls.
     private static final double MAX_WAIT_RATIO = 0.15;
@@ -45,7 +48,7 @@ final class BulkPacer {
     /// Records one step of bulk work, and returns how long its thread must pause.
     synchronized Duration recordStep(ThreadTimes times) {
         long nowNanos = clock.read();
-        if (nowNanos - clientTaskNanos >= IDLE_TIMEOUT_NANOS) {
+        if (isIdleSince(clientTaskNanos)) {
             return Duration.ZERO;
         }
         intervalTimes = intervalTimes.plus(times);
@@ -54,19 +57,30 @@ final class BulkPacer {
         }
         long delayNanos = Math.max(resumeNanos - nowNanos, -times.cpuNanos() - times.waitNanos())
                 + (long) (times.cpuNanos() / allowedProcessorCount);
-        resumeNanos = nowNanos + delayNanos;
-        return Duration.ofNanos(Math.max(0, delayNanos));
+        resumeNanos = nowNanos + Math.min(delayNanos, MAX_DELAY_NANOS);
+        return Duration.ofNanos(Math.max(0, resumeNanos - nowNanos));
+    }
+
+    /// Returns enough tasks to reach the limit if each waits for I/O half of the time. More would only hold memory.
+    synchronized int getUsefulTaskCount() {
+        if (isIdleSince(clientTaskNanos)) {
+            return Integer.MAX_VALUE;
+        }
+        return isIdleSince(resumeNanos) ? 1 : (int) Math.ceil(2 * allowedProcessorCount);
+    }
+
+    private boolean isIdleSince(long activityNanos) {
+        return clock.read() - activityNanos >= IDLE_TIMEOUT_NANOS;
     }
 
     private void adjustLimit(long nowNanos) {
         double factor = intervalTimes.waitNanos() > MAX_WAIT_RATIO * intervalTimes.cpuNanos()
                 ? DECREASE_FACTOR
                 : INCREASE_FACTOR;
-        double minCount = MIN_PROCESSOR_SHARE * processorCount;
         // The limit of an earlier load says nothing about the present traffic.
-        allowedProcessorCount = nowNanos - resumeNanos >= IDLE_TIMEOUT_NANOS
-                ? minCount
-                : Math.clamp(allowedProcessorCount * factor, minCount, processorCount);
+        allowedProcessorCount = isIdleSince(resumeNanos)
+                ? MIN_PROCESSOR_COUNT
+                : Math.clamp(allowedProcessorCount * factor, MIN_PROCESSOR_COUNT, processorCount);
         intervalStartNanos = nowNanos;
         intervalTimes = ThreadTimes.ZERO;
     }

@@ -89,6 +89,11 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     }
 
     @Override
+    public int getPacedBulkParallelism() {
+        return bulkPacer.getUsefulTaskCount();
+    }
+
+    @Override
     public void replaceThreads(WorkClass workClass) {
         ThreadPoolExecutor replaced = requireNonNull(pools.put(workClass, createPool(workClass)));
         replaced.shutdown();

@@ -27,7 +27,8 @@ class BulkPacerTest {
     @Test
     void keepsMinimumShareUnderContentionAndRecoversAfterIt() {
         assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
-        assertThat(measureProcessorUse(true, STEP_NANOS)).isBetween(0.16, 0.18);
+        assertThat(measureProcessorUse(true, STEP_NANOS)).isBetween(0.1, 0.12);
+        assertThat(pacer.getUsefulTaskCount()).isEqualTo(1);
         assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
     }
 
