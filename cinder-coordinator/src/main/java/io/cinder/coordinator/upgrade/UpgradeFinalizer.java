@@ -5,17 +5,13 @@ import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
-import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Rpc;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,11 +49,11 @@ public final class UpgradeFinalizer {
                 .forEach(node -> levelsByProcess.put("node " + node.descriptor().name(), getLevel(node)));
         return rpc.call(rpc.getLocalAddress(), new ListCoordinators(), REQUEST_TIMEOUT)
                 .thenCompose(response -> Futures.allOf(response.coordinators().stream()
-                        .map(member -> fetchLevel(member)
+                        .map(member -> GetSupportedFeatureLevel.fetchLevel(rpc, member.address())
                                 .thenAccept(level -> levelsByProcess.put("coordinator " + member.name(), level)))
                         .toList()))
                 .thenCompose(_ -> {
-                    checkSupport(levelsByProcess, featureLevel);
+                    FeatureLevel.checkSupport(levelsByProcess, featureLevel);
                     return batcher.submitCommand(
                             new FeatureLevelCommands.RaiseFeatureLevel(featureLevel, nodesVersion));
                 });
@@ -68,24 +64,5 @@ public final class UpgradeFinalizer {
                 .findReport(node.getId())
                 .map(report -> FeatureLevel.decodeLevel(report.getHeartbeat().supportedFeatureLevel()))
                 .orElse(FeatureLevel.LEVEL_1);
-    }
-
-    private CompletableFuture<Integer> fetchLevel(CoordinatorStatus member) {
-        return rpc.call(member.address(), new GetSupportedFeatureLevel(), REQUEST_TIMEOUT)
-                .thenApply(GetSupportedFeatureLevel.Response::featureLevel)
-                .exceptionally(_ -> FeatureLevel.LEVEL_1);
-    }
-
-    private static void checkSupport(Map<String, Integer> levelsByProcess, int featureLevel) {
-        List<String> blockingProcesses = levelsByProcess.entrySet().stream()
-                .filter(entry -> entry.getValue() < featureLevel)
-                .map(Map.Entry::getKey)
-                .toList();
-        if (!blockingProcesses.isEmpty()) {
-            throw new CinderException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "These processes have not reported support for featureLevel=%d: %s. Upgrade, start or drop them"
-                            .formatted(featureLevel, String.join(", ", blockingProcesses)));
-        }
     }
 }

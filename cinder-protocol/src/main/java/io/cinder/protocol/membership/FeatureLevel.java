@@ -2,6 +2,8 @@ package io.cinder.protocol.membership;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import java.util.List;
+import java.util.Map;
 
 /// The cluster-wide number that says which meanings of log entries, messages and files every process understands.
 ///
@@ -31,6 +33,20 @@ public final class FeatureLevel {
                     ErrorCode.UNSUPPORTED,
                     "%s needs featureLevel=%d, but the cluster has %d; upgrade every process, then run ALTER SYSTEM FINALIZE UPGRADE"
                             .formatted(feature, requiredLevel, clusterLevel));
+        }
+    }
+
+    /// Throws unless each process in `levelsByProcess` supports `featureLevel`.
+    public static void checkSupport(Map<String, Integer> levelsByProcess, int featureLevel) {
+        List<String> blockingProcesses = levelsByProcess.entrySet().stream()
+                .filter(entry -> entry.getValue() < featureLevel)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!blockingProcesses.isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "These processes have not reported support for featureLevel=%d: %s. Upgrade, start or drop them"
+                            .formatted(featureLevel, String.join(", ", blockingProcesses)));
         }
     }
 }

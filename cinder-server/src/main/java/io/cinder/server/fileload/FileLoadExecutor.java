@@ -27,6 +27,7 @@ import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.security.PropertyCipher;
+import io.cinder.server.sql.JobOptions;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
@@ -81,6 +82,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 .map(description -> new FileLoadPlan.DataDescription(
                         description.patterns(), properties.resolveOptions(description)))
                 .toList();
+        descriptions.forEach(description -> JobOptions.checkEnabled(description.options(), context));
         Map<String, String> sourceProperties = cipher.encryptValues(load.sourceProperties(), _ -> true);
         FileLoadPlan plan;
         try (FileSource source = sources.openSource(sourceProperties)) {

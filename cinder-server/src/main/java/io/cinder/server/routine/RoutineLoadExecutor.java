@@ -21,6 +21,7 @@ import io.cinder.protocol.routine.SetRoutineLoadState;
 import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.server.security.PropertyCipher;
+import io.cinder.server.sql.JobOptions;
 import io.cinder.server.sql.ResultTable;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
@@ -91,6 +92,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         StartProperties start = StartProperties.extractFrom(sourceProperties);
         RoutineLoadSpec spec =
                 RoutineLoadProperties.parseSpec(statement.settings().properties(), sourceProperties);
+        JobOptions.checkEnabled(spec.properties(), context);
         ValueCaster caster = EventEncoder.createMapping(spec, List.of(), table.definition(), Instant.now())
                 .getInputPlan()
                 .getCaster();
@@ -128,6 +130,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
                 mergeProperties(previous.properties(), statement.settings().properties()),
                 mergeProperties(previous.sourceProperties(), sourceChanges));
+        JobOptions.checkEnabled(spec.properties(), context);
         ValueCaster caster = EventEncoder.createMapping(
                         spec, current.getJob().columnNames(), current.table().definition(), Instant.now())
                 .getInputPlan()

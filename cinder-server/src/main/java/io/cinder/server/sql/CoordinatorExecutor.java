@@ -7,12 +7,14 @@ import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.FinalizeUpgrade;
+import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
 import io.cinder.sql.statement.CoordinatorStatement;
 import java.util.List;
+import java.util.Map;
 
 /// Lists, adds and drops coordinators, and finalizes upgrades. All of it needs ADMIN on `*.*`.
 public final class CoordinatorExecutor implements StatementExecutor<CoordinatorStatement> {
@@ -34,8 +36,7 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
                 }
                 yield requestChange(new DropCoordinator(name), context);
             }
-            case CoordinatorStatement.FinalizeUpgrade() ->
-                requestChange(new FinalizeUpgrade(FeatureLevel.SUPPORTED), context);
+            case CoordinatorStatement.FinalizeUpgrade() -> finalizeUpgrade(context);
             case CoordinatorStatement.Show() ->
                 new ResultTable<CoordinatorStatus>()
                         .addText("Name", CoordinatorStatus::name)
@@ -45,6 +46,18 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
                         .addNumber("LogIndex", CoordinatorStatus::logIndex)
                         .createResult(listCoordinators(context));
         };
+    }
+
+    /// The leader checks all other processes. One of level 1 lacks the handler, so the request would time out.
+    private static StatementResult finalizeUpgrade(StatementContext context) {
+        for (CoordinatorStatus member : listCoordinators(context)) {
+            if (member.role() == ListCoordinators.Role.LEADER) {
+                int level = context.callOnEventLoop(
+                        () -> GetSupportedFeatureLevel.fetchLevel(context.getRpc(), member.address()));
+                FeatureLevel.checkSupport(Map.of("coordinator " + member.name(), level), FeatureLevel.SUPPORTED);
+            }
+        }
+        return requestChange(new FinalizeUpgrade(FeatureLevel.SUPPORTED), context);
     }
 
     private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {

@@ -12,6 +12,7 @@ import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.QualifiedName;
@@ -76,6 +77,10 @@ public final class StatementContext {
 
     long getMaxRowCount() {
         return columnsOnly ? 0 : session.getVariables().getSelectLimit();
+    }
+
+    Rpc getRpc() {
+        return node.rpc();
     }
 
     String getSql() {
