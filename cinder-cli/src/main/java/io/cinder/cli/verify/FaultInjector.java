@@ -25,9 +25,6 @@ final class FaultInjector {
     /// Far above the second that is promised, so that only a stall reaches it, even on a saturated machine.
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
-    /// The first query also loads the classes of the SQL planner.
-    private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(2);
-
     /// The maximum age of the figures of `GET /api/cluster`.
     private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(2);
 
@@ -45,9 +42,7 @@ final class FaultInjector {
 
     /// Starts faults until `duration` has passed, and returns when the cluster has recovered from the last.
     void injectFaults(List<FaultKind> kinds, Duration duration) {
-        long startNanos = System.nanoTime();
-        Waits.waitUntil(
-                "a load and a query succeed", FIRST_ANSWER_TIMEOUT, () -> context.hasProgressedSince(startNanos));
+        context.waitForProgress();
         long endNanos = System.nanoTime() + duration.toNanos();
         List<FaultKind> round = new ArrayList<>();
         do {

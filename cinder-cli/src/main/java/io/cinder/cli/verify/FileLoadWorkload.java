@@ -47,7 +47,7 @@ record FileLoadWorkload(VerifyContext context, Path importDirectory) implements 
         Path file = Files.writeString(importDirectory.resolve("verify-" + batch.id() + ".csv"), csv);
         var job = new RemoteFileLoad(client, VerifyBatch.DATABASE, VerifyBatch.formatLabel(batch.id()));
         long startNanos = System.nanoTime();
-        Optional<RemoteFileLoad.Status> status = runJob(job, file, csv.length() / SPLIT_COUNT);
+        Optional<RemoteFileLoad.Status> status = runJob(job, batch.getTable(), file, csv.length() / SPLIT_COUNT);
         Answer answer = status.map(ended -> ended.isFinished() ? Answer.COMMITTED : Answer.REJECTED)
                 .orElse(Answer.UNKNOWN);
         context.recordEvent(
@@ -68,13 +68,13 @@ record FileLoadWorkload(VerifyContext context, Path importDirectory) implements 
 
     /// Once accepted, a job must end by itself, so it is never submitted again. Returns nothing if the run ends
     /// first.
-    private Optional<RemoteFileLoad.Status> runJob(RemoteFileLoad job, Path file, int splitBytes) {
+    private Optional<RemoteFileLoad.Status> runJob(RemoteFileLoad job, String table, Path file, int splitBytes) {
         boolean accepted = false;
         do {
             try {
                 if (!accepted) {
                     job.submit(
-                            VerifyBatch.TABLE,
+                            table,
                             List.of("file://" + file),
                             Map.of(),
                             Map.of("split_size", Integer.toString(splitBytes)));

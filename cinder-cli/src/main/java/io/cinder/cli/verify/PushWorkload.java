@@ -44,7 +44,7 @@ record PushWorkload(VerifyContext context) implements Workload {
                 Answer answer;
                 do {
                     answer = sendBatch(node, batch, Payload.VALID, TIMEOUT, random);
-                    Waits.sleepFor(Duration.ofMillis(random.nextInt(MAX_IDLE_MILLIS)));
+                    context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
                 } while (answer == Answer.UNKNOWN && context.isRunning());
             }
         }
@@ -85,7 +85,7 @@ record PushWorkload(VerifyContext context) implements Workload {
             NodeEndpoint node, VerifyBatch batch, Payload payload, Duration timeout, RandomGenerator random) {
         String csv = batch.formatCsv(payload);
         RawRequest fixedLength = RawRequest.ofPush(
-                VerifyBatch.DATABASE, VerifyBatch.TABLE, VerifyBatch.formatLabel(batch.id()), UTF_8.encode(csv));
+                VerifyBatch.DATABASE, batch.getTable(), VerifyBatch.formatLabel(batch.id()), UTF_8.encode(csv));
         RawRequest request = random.nextBoolean() ? fixedLength : fixedLength.withChunkedEncoding();
         long startNanos = System.nanoTime();
         RawResponse response = payload == Payload.TRUNCATED

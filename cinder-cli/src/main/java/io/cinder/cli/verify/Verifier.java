@@ -13,8 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the workloads and the faults on a new cluster, and records their history.
@@ -26,14 +26,47 @@ public record Verifier(
     ///
     /// @param afterFaults runs once the faults and clients have ended, before the final reads
     public long recordHistory(Path path, List<FaultKind> faultKinds, Duration duration, Runnable afterFaults) {
-        try (var history = new HistoryFile(path);
-                var client = new CinderClient(cluster.clientConfig())) {
+        createTables("PROPERTIES ('shared_tablets' = 'false')");
+        return recordScenario(
+                path,
+                /* idleFactor= */ 1,
+                (context, random) -> injectFaults(context, random, faultKinds, duration),
+                afterFaults);
+    }
+
+    /// Runs `steps` instead of random faults, under less load. A load and a query must succeed around each step.
+    public void recordSteps(Path path, List<Runnable> steps) {
+        // The cluster may run an earlier release, which refuses new table properties.
+        createTables("");
+        recordScenario(
+                path,
+                /* idleFactor= */ 4,
+                (context, _) -> {
+                    context.waitForProgress();
+                    for (Runnable step : steps) {
+                        step.run();
+                        context.waitForProgress();
+                    }
+                },
+                () -> {});
+    }
+
+    private void createTables(String bucketedTableProperties) {
+        int nodeCount = cluster.clientConfig().nodeUrls().size();
+        try (var client = new CinderClient(cluster.clientConfig())) {
             client.executeStatement(null, "CREATE DATABASE " + VerifyBatch.DATABASE);
             client.executeQuery(
+                    VerifyBatch.DATABASE, VerifyBatch.formatCreateTable(VerifyBatch.SHARED_TABLE, nodeCount));
+            client.executeQuery(
                     VerifyBatch.DATABASE,
-                    VerifyBatch.formatCreateTable(
-                            cluster.clientConfig().nodeUrls().size()));
-            runWorkloads(new VerifyContext(cluster, history), faultKinds, duration, afterFaults);
+                    VerifyBatch.formatCreateTable(VerifyBatch.BUCKETED_TABLE, nodeCount) + bucketedTableProperties);
+        }
+    }
+
+    private long recordScenario(
+            Path path, int idleFactor, BiConsumer<VerifyContext, SplittableRandom> scenario, Runnable afterFaults) {
+        try (var history = new HistoryFile(path)) {
+            runWorkloads(new VerifyContext(cluster, history, idleFactor), scenario, afterFaults);
             return history.getOriginNanos();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
@@ -41,7 +74,7 @@ public record Verifier(
     }
 
     private void runWorkloads(
-            VerifyContext context, List<FaultKind> faultKinds, Duration duration, Runnable afterFaults) {
+            VerifyContext context, BiConsumer<VerifyContext, SplittableRandom> scenario, Runnable afterFaults) {
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         try {
@@ -52,7 +85,7 @@ public record Verifier(
                 // Its statement must connect within 10 s, so it runs before the other clients load the cold JVMs.
                 workloads.addFirst(new KafkaWorkload(context, kafkaBrokers));
             }
-            runUnderFaults(context, workloads, faultKinds, duration);
+            runUnderFaults(context, workloads, scenario);
             afterFaults.run();
             readers.readFinalState();
         } catch (CinderException | UncheckedIOException failure) {
@@ -61,21 +94,27 @@ public record Verifier(
         }
     }
 
-    private void runUnderFaults(
-            VerifyContext context, List<Workload> workloads, List<FaultKind> faultKinds, Duration duration) {
-        var random = new SplittableRandom(seed);
-        Optional<FaultInjector> faults = cluster.localCluster()
+    private void injectFaults(
+            VerifyContext context, SplittableRandom random, List<FaultKind> faultKinds, Duration duration) {
+        cluster.localCluster()
                 .map(local -> new FaultInjector(
                         context,
                         local,
-                        random.split(),
-                        description -> progressOutput.printf(
-                                "After %d batches: %s%n", context.getLastBatchId(), description)));
+                        random,
+                        description ->
+                                progressOutput.printf("After %d batches: %s%n", context.getLastBatchId(), description)))
+                .ifPresentOrElse(
+                        injector -> injector.injectFaults(faultKinds, duration), () -> Waits.sleepFor(duration));
+    }
+
+    private void runUnderFaults(
+            VerifyContext context, List<Workload> workloads, BiConsumer<VerifyContext, SplittableRandom> scenario) {
+        var random = new SplittableRandom(seed);
+        SplittableRandom scenarioRandom = random.split();
         try (var clients = new TaskGroup()) {
             try {
                 workloads.forEach(workload -> workload.startClients(clients, random.split()));
-                faults.ifPresentOrElse(
-                        injector -> injector.injectFaults(faultKinds, duration), () -> Waits.sleepFor(duration));
+                scenario.accept(context, scenarioRandom);
             } finally {
                 context.stopClients();
             }

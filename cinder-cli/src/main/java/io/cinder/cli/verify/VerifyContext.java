@@ -3,7 +3,9 @@ package io.cinder.cli.verify;
 import io.cinder.cli.history.HistoryEvent;
 import io.cinder.cli.history.HistoryFile;
 import io.cinder.cli.history.Interval;
+import io.cinder.cli.support.Waits;
 import io.cinder.client.ClientConfig;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -12,15 +14,21 @@ import java.util.function.Function;
 final class VerifyContext {
     private static final int MAX_CLIENT_NODE_COUNT = 4;
 
+    /// The first query also loads the classes of the SQL planner.
+    private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(2);
+
     private final VerifiedCluster cluster;
     private final List<NodeEndpoint> nodes;
     private final HistoryFile history;
+    private final int idleFactor;
     private final AtomicLong lastBatchId = new AtomicLong();
     private final AtomicLong latestCommitStartNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong latestReadStartNanos = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean running = true;
 
-    VerifyContext(VerifiedCluster cluster, HistoryFile history) {
+    /// @param idleFactor multiplies the time between the requests of a client
+    VerifyContext(VerifiedCluster cluster, HistoryFile history, int idleFactor) {
+        this.idleFactor = idleFactor;
         this.cluster = cluster;
         this.history = history;
         nodes = cluster.connectNodes();
@@ -54,6 +62,10 @@ final class VerifyContext {
         return running;
     }
 
+    void sleepBetweenRequests(long idleMillis) {
+        Waits.sleepFor(Duration.ofMillis(idleFactor * idleMillis));
+    }
+
     void stopClients() {
         running = false;
     }
@@ -67,6 +79,12 @@ final class VerifyContext {
         } else if (event instanceof HistoryEvent.Read) {
             latestReadStartNanos.accumulateAndGet(startNanos, Math::max);
         }
+    }
+
+    /// Waits until a load and a query that start after this call have succeeded.
+    void waitForProgress() {
+        long startNanos = System.nanoTime();
+        Waits.waitUntil("a load and a query succeed", FIRST_ANSWER_TIMEOUT, () -> hasProgressedSince(startNanos));
     }
 
     /// Returns whether a load and a query that started after `nanoTime` have succeeded.
