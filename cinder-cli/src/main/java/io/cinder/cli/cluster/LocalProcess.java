@@ -39,6 +39,7 @@ public final class LocalProcess {
     private final RawHttpClient httpClient;
     private volatile ClusterFile.Entry entry;
     private volatile @Nullable Process child;
+    private volatile String classPath = System.getProperty("java.class.path");
 
     /// @param clientConfig has only the URL of this process
     LocalProcess(
@@ -111,6 +112,11 @@ public final class LocalProcess {
                 .hasSucceeded();
     }
 
+    /// Selects the release of later launches. The default is the class path of this JVM.
+    public void setClassPath(String classPath) {
+        this.classPath = classPath;
+    }
+
     /// Starts the process unless it is running, and does not wait for it.
     public void launch() {
         if (isRunning()) {
@@ -130,7 +136,7 @@ public final class LocalProcess {
                 "--config",
                 files.configFile().toString());
         // The JDK reads only the first 4 KB of another process's command line, which a class path would exceed.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", classPath);
         try {
             // A killed JVM leaves the native libraries that it extracted.
             Directories.deleteTree(files.temporaryDirectory());

@@ -6,12 +6,10 @@ import static io.cinder.tests.compatibility.ArchivedContents.KAFKA_RECORD_COUNT;
 import static io.cinder.tests.compatibility.ArchivedContents.LOGGED_DATABASE;
 import static io.cinder.tests.compatibility.ArchivedContents.MERGED_BATCH_COUNT;
 import static io.cinder.tests.compatibility.ArchivedContents.PREPARED_BATCH_INDEX;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.cli.bench.ClusterMonitor;
 import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.cli.support.Waits;
 import io.cinder.protocol.transport.Address;
@@ -36,12 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchiveGenerator {
     static final String NAME_PROPERTY = "cinder.archiveName";
 
-    private static final String CREATE_ITEMS = """
-            CREATE TABLE items (
-                id INT NOT NULL, sku VARCHAR(16) NOT NULL, sold_on DATE NOT NULL, sold_at DATETIME, returned BOOLEAN,
-                discount TINYINT, stock_change SMALLINT, customer_id BIGINT, weight FLOAT, volume DOUBLE,
-                price DECIMAL(10,2), balance DECIMAL(38,10), category CHAR(2), note STRING)
-            DUPLICATE KEY (id, sku) PARTITION BY date_trunc('day', sold_on) DISTRIBUTED BY HASH (id, sku) BUCKETS 2""";
     private static final String ID_TABLE = "(id INT NOT NULL) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1";
 
     @Test
@@ -70,7 +62,7 @@ class ArchiveGenerator {
     private record DatabaseWriter(TestCluster cluster, String database) {
         void writeContents(KafkaBroker broker) throws Exception {
             cluster.getClient().executeStatement(null, "CREATE DATABASE " + database);
-            executeStatement(CREATE_ITEMS);
+            executeStatement(ItemsTable.CREATE_TABLE);
             executeStatement("CREATE USER %s IDENTIFIED BY '%s'".formatted(database, ArchivedContents.USER_PASSWORD));
             executeStatement("GRANT SELECT ON %s.items TO %s".formatted(database, database));
             loadFile();
@@ -78,7 +70,7 @@ class ArchiveGenerator {
             pushBatches(0, MERGED_BATCH_COUNT);
             waitUntilMerged();
             pushBatches(MERGED_BATCH_COUNT, COMMITTED_BATCH_COUNT);
-            prepareBatch();
+            new ItemsTable(cluster, database, 0).prepareBatch(PREPARED_BATCH_INDEX);
             executeStatement("ALTER TABLE files ADD COLUMN channel VARCHAR(8) NOT NULL DEFAULT 'store'");
         }
 
@@ -126,21 +118,6 @@ class ArchiveGenerator {
                 assertThat(CompactionConfig.DEFAULT.idleSegmentCount()).isLessThan(MERGED_BATCH_COUNT);
                 assertThat(monitor.waitUntilSettled()).isTrue();
             }
-        }
-
-        private void prepareBatch() {
-            var request = new RawRequest(
-                    "PUT",
-                    "/api/" + database + "/items/_stream_load",
-                    Map.of(
-                            "label",
-                            ArchivedContents.formatLabel(PREPARED_BATCH_INDEX),
-                            "two_phase_commit",
-                            "true",
-                            "column_separator",
-                            ","),
-                    UTF_8.encode(ArchivedContents.formatBatch(PREPARED_BATCH_INDEX)));
-            assertThat(cluster.sendRequest(0, request).body()).contains("Success");
         }
 
         private void executeStatement(String sql) {

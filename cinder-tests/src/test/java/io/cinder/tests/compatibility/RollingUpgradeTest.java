@@ -1,0 +1,192 @@
+package io.cinder.tests.compatibility;
+
+import static io.cinder.tests.compatibility.ArchivedContents.BATCH_ROW_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.cli.cluster.LocalCluster;
+import io.cinder.cli.cluster.LocalProcess;
+import io.cinder.cli.history.HistoryChecker;
+import io.cinder.cli.history.HistoryFile;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.cli.support.Waits;
+import io.cinder.cli.verify.VerifiedCluster;
+import io.cinder.cli.verify.Verifier;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Replaces the processes of a cluster of the previous release while the clients of [Verifier] push, load files and
+/// query. A prepared transaction spans each replacement.
+@EnabledIfSystemProperty(
+        named = RollingUpgradeTest.RELEASE_PROPERTY,
+        matches = ".+",
+        disabledReason = "cinder.previousRelease must name the directory that bin/build-previous-release prints")
+class RollingUpgradeTest {
+    static final String RELEASE_PROPERTY = "cinder.previousRelease";
+
+    private enum Release {
+        PREVIOUS(System.getProperty(RELEASE_PROPERTY) + "/lib/*"),
+        CURRENT(System.getProperty("java.class.path"));
+
+        private final String classPath;
+
+        Release(String classPath) {
+            this.classPath = classPath;
+        }
+    }
+
+    @AutoClose
+    private final TestCluster cluster;
+
+    private final LocalCluster localCluster;
+    private final List<Runnable> steps = new ArrayList<>();
+    private String database;
+    private int batchCount;
+
+    RollingUpgradeTest() throws IOException {
+        cluster = TestCluster.create(options -> options.nodeCount = ClusterArchive.NODE_COUNT);
+        localCluster = cluster.getLocalCluster();
+    }
+
+    @Test
+    void upgradesRollsBackAndFinalizesUnderLoad(@TempDir Path temporaryDirectory) {
+        List<LocalProcess> nodes = localCluster.getNodes();
+        List<LocalProcess> coordinators = localCluster.getCoordinators();
+        localCluster.getProcesses().forEach(process -> process.setClassPath(Release.PREVIOUS.classPath));
+        localCluster.start();
+        database = cluster.createDatabase(ItemsTable.CREATE_TABLE);
+
+        // Nodes come first here and last in the second upgrade, so that each release leads nodes of the other.
+        addReplacements(List.of(nodes.getFirst()), Release.CURRENT);
+        addReplacements(nodes.subList(1, 3), Release.CURRENT);
+        steps.add(() -> assertFinalizeIsBlockedBy(localCluster.findLeader()));
+        addReplacements(coordinators.subList(0, 2), Release.CURRENT);
+        steps.add(() -> assertFinalizeIsBlockedBy(coordinators.getLast()));
+        addReplacements(List.of(coordinators.getLast()), Release.CURRENT);
+
+        addReplacements(coordinators, Release.PREVIOUS);
+        addReplacements(nodes, Release.PREVIOUS);
+
+        addReplacements(coordinators, Release.CURRENT);
+        addReplacements(nodes.subList(0, 2), Release.CURRENT);
+        steps.add(() -> assertFinalizeIsBlockedBy(nodes.getLast()));
+        addReplacements(List.of(nodes.getLast()), Release.CURRENT);
+
+        steps.add(this::finalizeUpgrade);
+        steps.add(this::assertAllBatchesKeepLabelsAndKeys);
+        steps.add(() -> assertPreviousReleaseIsRefused(nodes.getLast()));
+        steps.add(() -> assertPreviousReleaseIsRefused(coordinators.getLast()));
+
+        Path history = temporaryDirectory.resolve("history.jsonl");
+        new Verifier(VerifiedCluster.of(localCluster), 1, null, new PrintWriter(Writer.nullWriter()))
+                .recordSteps(history, steps);
+        assertThat(HistoryChecker.checkHistory(HistoryFile.readEvents(history)).getExamples())
+                .isEmpty();
+        assertThat(nodes).allSatisfy(RollingUpgradeTest::assertNoCorruptionWasLogged);
+    }
+
+    /// Repair would hide that one release cannot read the files of the other. A stopping node has closed its files.
+    private static void assertNoCorruptionWasLogged(LocalProcess node) throws IOException {
+        String runningLog = Files.readString(node.getLogFile()).replaceAll("(?s)Stopping node-.*?Starting node-", "");
+        assertThat(runningLog.lines().filter(line -> line.contains("Corrupt data")))
+                .isEmpty();
+    }
+
+    private void addReplacements(List<LocalProcess> processes, Release release) {
+        for (LocalProcess process : processes) {
+            var items = new ItemsTable(
+                    cluster, database, Math.max(0, cluster.getNodes().indexOf(process)));
+            steps.add(() -> {
+                items.prepareBatch(batchCount);
+                items.pushBatch(batchCount + 1);
+                process.stop();
+            });
+            steps.add(() -> {
+                startProcess(process, release);
+                commitAndCheckBatches(items);
+            });
+        }
+    }
+
+    private void startProcess(LocalProcess process, Release release) {
+        System.out.printf("Starting %s with release=%s%n", process, release);
+        process.setClassPath(release.classPath);
+        process.launch();
+        localCluster.waitUntilReady();
+        localCluster.waitUntilCaughtUp();
+    }
+
+    private void commitAndCheckBatches(ItemsTable items) {
+        items.commitPreparedBatch(batchCount);
+        items.assertRetryIsDuplicate(batchCount + 1);
+        batchCount += 2;
+        items.assertEveryReplicaHasBatches(batchCount);
+        items.assertLookupFindsRow(batchCount * BATCH_ROW_COUNT - 1);
+    }
+
+    private void assertFinalizeIsBlockedBy(LocalProcess process) {
+        assertThatThrownBy(() -> executeStatement("ALTER SYSTEM FINALIZE UPGRADE"))
+                .hasMessageContainingAll("have not reported support", process.getName());
+        assertThatThrownBy(this::useNewFeature).hasMessageContaining("needs featureLevel=2");
+        assertThatThrownBy(
+                        () -> executeStatement(
+                                "LOAD LABEL strict (DATA INFILE ('file:///a.json') INTO TABLE items) PROPERTIES ('skip_unknown_keys' = 'false')"))
+                .hasMessageContaining("needs featureLevel=2");
+    }
+
+    private void finalizeUpgrade() {
+        var items = new ItemsTable(cluster, database, 0);
+        items.prepareBatch(batchCount);
+        executeStatement("ALTER SYSTEM FINALIZE UPGRADE");
+        useNewFeature();
+        items.pushBatch(batchCount + 1);
+        commitAndCheckBatches(items);
+
+        var sharedItems = new ItemsTable(cluster, cluster.createDatabase(ItemsTable.CREATE_TABLE), 0);
+        sharedItems.pushBatch(0);
+        sharedItems.assertLookupFindsRow(0);
+    }
+
+    private void assertAllBatchesKeepLabelsAndKeys() {
+        var items = new ItemsTable(cluster, database, 0);
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+            items.assertLookupFindsRow(batchIndex * BATCH_ROW_COUNT + batchIndex % BATCH_ROW_COUNT);
+        }
+        // The last batch was written after finalizing, so its rows can be outside the tablets of their buckets.
+        IntStream.range((batchCount - 1) * BATCH_ROW_COUNT, batchCount * BATCH_ROW_COUNT)
+                .forEach(items::assertLookupFindsRow);
+        for (int pushedIndex = 1; pushedIndex < batchCount; pushedIndex += 2) {
+            items.assertRetryIsDuplicate(pushedIndex);
+            items.assertOtherPayloadConflicts(pushedIndex);
+        }
+        items.assertEveryReplicaHasBatches(batchCount);
+    }
+
+    private void assertPreviousReleaseIsRefused(LocalProcess process) {
+        process.stop();
+        process.setClassPath(Release.PREVIOUS.classPath);
+        process.launch();
+        Waits.waitUntil(process + " of the previous release exits", TestCluster.TIMEOUT, () -> !process.isRunning());
+        assertThat(process.getLogFile()).content().contains("The cluster has featureLevel=2");
+        startProcess(process, Release.CURRENT);
+    }
+
+    private void useNewFeature() {
+        executeStatement("ALTER TABLE items SET ('allow_unlabelled_loads' = 'true')");
+    }
+
+    private void executeStatement(String sql) {
+        cluster.sendRequest(0, RawRequest.ofSql(database, sql)).requireSuccess(sql);
+    }
+}
