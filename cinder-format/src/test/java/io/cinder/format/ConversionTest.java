@@ -157,6 +157,9 @@ class ConversionTest {
         assertThat(convertText(DataType.ofDecimal(5, 2), "7315.20"))
                 .isEqualTo("line 1, column c0, value '7315.20': out of range for DECIMAL(5,2)");
         assertThat(convertText(DataType.ofDecimal(5, 2), "0.234")).contains("rounding");
+        assertThat(convertText(DataType.ofDecimal(5, 2), "1.234", "decimal_separator=."))
+                .contains("rounding");
+        assertThat(convertText(DataType.ofDecimal(5, 2), "1.234")).contains("thousands_separator");
         assertThat(convertText(DataType.FLOAT, "1e39")).contains("out of range for FLOAT");
         assertThat(convertText(DataType.DOUBLE, "0x1p3")).contains("not a number");
         assertThat(convertText(DataType.ofVarchar(8), "STORE-00417")).contains("too long for VARCHAR(8)");

@@ -100,6 +100,13 @@ class RowMappingTest {
     }
 
     @Test
+    void keepsAllDigitsOfTextInArithmetic() {
+        assertThat(load("9007199254740993", Map.of("columns", "code, id = trim(code) + 0"))
+                        .rows())
+                .startsWith("[[9007199254740993,");
+    }
+
+    @Test
     void rejectsAFloatingPointResultThatMayHaveLostDigits() {
         Outcome outcome = load("9007199254740993", Map.of("columns", "code, id = cast(code AS DOUBLE)"));
         assertThat(outcome.rejections()).singleElement().asString().contains("CAST its operands to DECIMAL");

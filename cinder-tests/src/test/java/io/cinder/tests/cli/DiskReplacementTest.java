@@ -23,7 +23,7 @@ class DiskReplacementTest {
             options.diskCount = 2;
         })) {
             String database = cluster.createDatabase(
-                    "CREATE TABLE items (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 32 PROPERTIES ('replication_num' = '2')");
+                    "CREATE TABLE items (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 32 PROPERTIES ('replication_num' = '2', 'shared_tablets' = 'false')");
             cluster.getClient()
                     .pushBatch(Push.ofText(
                             database,

@@ -23,7 +23,7 @@ class NodeReplacementTest {
             options.coordinatorSettings.put("removal-delay-seconds", "0");
         })) {
             String database = cluster.createDatabase(
-                    "CREATE TABLE items (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4 PROPERTIES ('replication_num' = '1')");
+                    "CREATE TABLE items (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4 PROPERTIES ('replication_num' = '1', 'shared_tablets' = 'false')");
             cluster.getClient().pushBatch(Push.ofText(database, "items", "first", "1\n2\n3\n4\n"));
             assertThatThrownBy(() -> cluster.queryRows(database, "ALTER SYSTEM DECOMMISSION BACKEND 'node-1'"))
                     .hasMessageContaining("add a node first");

@@ -28,7 +28,8 @@ class FileLoadCrashTest {
         try (TestCluster cluster = TestCluster.start();
                 ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
             LocalCluster processes = cluster.getLocalCluster();
-            String database = cluster.createDatabase(FileLoadTest.CREATE_TABLE);
+            String database =
+                    cluster.createDatabase(FileLoadTest.CREATE_TABLE + " PROPERTIES ('shared_tablets' = 'false')");
             Path file = Files.write(
                     processes.getImportDirectory().resolve("sales.csv"),
                     IntStream.range(0, ROW_COUNT)

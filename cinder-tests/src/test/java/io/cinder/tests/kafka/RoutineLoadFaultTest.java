@@ -30,7 +30,8 @@ class RoutineLoadFaultTest {
     void loadsEachRecordOnceWhileNodesTheLeaderAndTheBrokerFail() throws Exception {
         try (var cluster = TestCluster.start();
                 var broker = new KafkaBroker();
-                var topic = new TopicFixture(cluster, broker, PARTITION_COUNT, Map.of())) {
+                var topic =
+                        new TopicFixture(cluster, broker, PARTITION_COUNT, Map.of(), /* hasSharedTablets= */ false)) {
             topic.createJob("COLUMNS (id, part = __kafka_partition)", TopicFixture.FROM_BEGINNING);
             CompletableFuture<Void> producer =
                     CompletableFuture.runAsync(() -> produceRecords(topic), Thread::startVirtualThread);

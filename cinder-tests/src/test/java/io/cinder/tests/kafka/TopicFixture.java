@@ -31,12 +31,23 @@ final class TopicFixture implements AutoCloseable {
 
     TopicFixture(TestCluster cluster, KafkaBroker broker, int partitionCount, Map<String, String> topicSettings)
             throws Exception {
+        this(cluster, broker, partitionCount, topicSettings, /* hasSharedTablets= */ true);
+    }
+
+    TopicFixture(
+            TestCluster cluster,
+            KafkaBroker broker,
+            int partitionCount,
+            Map<String, String> topicSettings,
+            boolean hasSharedTablets)
+            throws Exception {
         this.cluster = cluster;
         this.broker = broker;
         queryClient = new CinderClient(
                 cluster.getLocalCluster().getClientConfig().withTimeouts(Duration.ofSeconds(5), TestCluster.TIMEOUT));
         name = cluster.createDatabase(
-                "CREATE TABLE events (id BIGINT NOT NULL, part INT, pos BIGINT, sent_at DATETIME) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4");
+                "CREATE TABLE events (id BIGINT NOT NULL, part INT, pos BIGINT, sent_at DATETIME) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4 PROPERTIES ('shared_tablets' = '%b')"
+                        .formatted(hasSharedTablets));
         admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
         admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(topicSettings)))
                 .all()

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/// A table of numbered batches that each reach many tablets, so that a query shows a partial or repeated one.
+/// A table of numbered batches that each reach several tablets, so that a query shows a partial or repeated one.
 final class Batches {
     static final int ROW_COUNT = 100;
 
@@ -20,6 +20,9 @@ final class Batches {
             CREATE TABLE items (batch_id INT NOT NULL, item_id INT NOT NULL, sold_on DATE NOT NULL)
             DUPLICATE KEY (batch_id, item_id) PARTITION BY date_trunc('day', sold_on)
             DISTRIBUTED BY HASH (item_id) BUCKETS 8""";
+
+    /// For fault tests: each batch reaches 16 tablets, on all nodes.
+    static final String CREATE_BUCKETED_TABLE = CREATE_TABLE + " PROPERTIES ('shared_tablets' = 'false')";
 
     private Batches() {}
 

@@ -12,7 +12,8 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargePushTest {
     /// For the full size, run with `-Dcinder.pushMegabytes=2000`.
@@ -20,8 +21,9 @@ class LargePushTest {
 
     private static final int ROWS_PER_MEGABYTE = 10_000;
 
-    @Test
-    void loadsBodyLargerThanHeapEvenlyOverFiveHundredTablets() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadsBodyLargerThanHeapIntoFiveHundredBuckets(boolean hasSharedTablets) throws IOException {
         try (TestCluster cluster = TestCluster.start(options -> {
                     options.coordinatorCount = 1;
                     options.nodeCount = 1;
@@ -32,7 +34,7 @@ class LargePushTest {
                         .withTimeouts(TestCluster.TIMEOUT, TestCluster.TIMEOUT))) {
             String database = cluster.createDatabase("""
                     CREATE TABLE events (id INT NOT NULL, note VARCHAR(100)) DUPLICATE KEY (id)
-                    DISTRIBUTED BY HASH (id) BUCKETS 500 PROPERTIES ("replication_num" = "1")""");
+                    DISTRIBUTED BY HASH (id) BUCKETS 500 PROPERTIES ("replication_num" = "1", "shared_tablets" = "%b")""".formatted(hasSharedTablets));
             byte[] megabyte = IntStream.range(0, ROWS_PER_MEGABYTE)
                     .mapToObj(id -> "%04d,%094d\n".formatted(id, id))
                     .collect(Collectors.joining())

@@ -17,7 +17,7 @@ class PushCrashTest {
     @Test
     void keepsAcknowledgedBatchesAndAbortsOrphanedUploadAfterAllProcessesAreKilled() throws IOException {
         try (TestCluster cluster = TestCluster.start()) {
-            String database = cluster.createDatabase(Batches.CREATE_TABLE);
+            String database = cluster.createDatabase(Batches.CREATE_BUCKETED_TABLE);
             var nextBatchId = new AtomicInteger(1);
             Set<Integer> acknowledgedIds = ConcurrentHashMap.newKeySet();
             cluster.getNodes()

@@ -21,7 +21,7 @@ class TwoPhaseCrashTest {
 
     @Test
     void refusesLoadThatWaitedOnPausedNodeWhileItsLabelWasReused() {
-        TwoPhaseClient client = TwoPhaseClient.createWithTable(cluster);
+        var client = new TwoPhaseClient(cluster, cluster.createDatabase(Batches.CREATE_BUCKETED_TABLE));
         LocalProcess pausedNode = cluster.getNodes().get(2);
         RawRequest load = client.createStep("load", "a", Batches.formatRows(1, Batches.ROW_COUNT));
         client.sendStep(2, "begin", "a");
@@ -52,7 +52,7 @@ class TwoPhaseCrashTest {
     @Test
     void commitsPreparedTransactionsAfterAllProcessesAreKilledAndTheLoaderLosesItsDisk() throws IOException {
 
-        TwoPhaseClient client = TwoPhaseClient.createWithTable(cluster);
+        var client = new TwoPhaseClient(cluster, cluster.createDatabase(Batches.CREATE_BUCKETED_TABLE));
         long id = client.precommitBatch(0, 1);
         client.sendStep(0, "begin", "a");
         client.loadBatch(0, "a", 2);

@@ -101,7 +101,8 @@ class QueryMemoryTest {
     }
 
     private static String createTables(TestCluster cluster) {
-        String layout = " DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 8 PROPERTIES ('replication_num' = '2')";
+        String layout =
+                " DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 8 PROPERTIES ('replication_num' = '2', 'shared_tablets' = 'false')";
         String database = cluster.createDatabase(
                 "CREATE TABLE events (id BIGINT, name STRING)" + layout,
                 "CREATE TABLE documents (id BIGINT, body STRING)" + layout,
