@@ -81,6 +81,21 @@
             <version>3.8.0</version>
             <executions>
               <execution>
+                <id>rocksdb</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <finalName>rocksdbjni-linux</finalName>
+                  <appendAssemblyId>false</appendAssemblyId>
+                  <attach>false</attach>
+                  <descriptors>
+                    <descriptor>src/assembly/rocksdb.xml</descriptor>
+                  </descriptors>
+                </configuration>
+              </execution>
+              <execution>
                 <phase>package</phase>
                 <goals>
                   <goal>single</goal>

@@ -30,7 +30,11 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
     @Override
     public StatementResult executeStatement(DdlStatement statement, StatementContext context) {
         context.callCoordinator(createCommand(statement, UUID.randomUUID(), context));
-        return StatementResult.DONE;
+        return statement instanceof DdlStatement.CreateTable create
+                        && !create.ignoredHints().isEmpty()
+                ? new StatementResult.Done(
+                        0, "Warning: these have no effect: " + String.join(", ", create.ignoredHints()))
+                : StatementResult.DONE;
     }
 
     private static DdlCommand createCommand(DdlStatement statement, UUID requestId, StatementContext context) {

@@ -20,12 +20,13 @@ import java.util.stream.Stream;
 public final class InformationSchema {
     public static final String NAME = "information_schema";
     static final String COLLATION = "utf8mb4_bin";
+    static final int COLLATION_ID = 46;
     static final String ENGINE = "OLAP";
     static final String TABLE_TYPE = "BASE TABLE";
     static final String SORT_KEY_INDEX_NAME = "SORT_KEY";
 
     private static final String CATALOG = "def";
-    private static final String CHARACTER_SET = "utf8mb4";
+    static final String CHARACTER_SET = "utf8mb4";
 
     private final QueryEngine engine;
     private final MetadataClient metadata;

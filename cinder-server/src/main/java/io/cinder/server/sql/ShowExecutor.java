@@ -52,6 +52,26 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             .addNumber("AvailCapacity", NodeStatus::usableBytes)
             .addNumber("TotalCapacity", NodeStatus::capacityBytes);
 
+    private static final ResultTable<String> ENGINES = new ResultTable<String>()
+            .addText("Engine", name -> name)
+            .addText("Support", _ -> "DEFAULT")
+            .addText("Comment", _ -> "Replicated column segments")
+            .addText("Transactions", _ -> "NO")
+            .addText("XA", _ -> "NO")
+            .addText("Savepoints", _ -> "NO");
+    private static final ResultTable<String> CHARACTER_SETS = new ResultTable<String>()
+            .addText("Charset", name -> name)
+            .addText("Description", _ -> "UTF-8 Unicode")
+            .addText("Default collation", _ -> InformationSchema.COLLATION)
+            .addNumber("Maxlen", _ -> 4);
+    private static final ResultTable<String> COLLATIONS = new ResultTable<String>()
+            .addText("Collation", name -> name)
+            .addText("Charset", _ -> InformationSchema.CHARACTER_SET)
+            .addNumber("Id", _ -> InformationSchema.COLLATION_ID)
+            .addText("Default", _ -> "Yes")
+            .addText("Compiled", _ -> "Yes")
+            .addNumber("Sortlen", _ -> 1);
+
     private final MetadataClient metadata;
 
     public ShowExecutor(MetadataClient metadata) {
@@ -77,6 +97,10 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                         List.of(context.readTable(show.table()).definition()), filter);
             case ShowStatement.Partitions show -> new LayoutListing(show.table(), context).showPartitions(filter);
             case ShowStatement.Tablets show -> new LayoutListing(show.table(), context).showTablets(metadata, filter);
+            case ShowStatement.Engines _ -> ENGINES.createResult(List.of(InformationSchema.ENGINE), filter);
+            case ShowStatement.CharacterSets _ ->
+                CHARACTER_SETS.createResult(List.of(InformationSchema.CHARACTER_SET), filter);
+            case ShowStatement.Collations _ -> COLLATIONS.createResult(List.of(InformationSchema.COLLATION), filter);
             case ShowStatement.Backends _ ->
                 BACKENDS.createResult(
                         context.callCoordinator(new GetClusterStatus()).nodes(), filter);

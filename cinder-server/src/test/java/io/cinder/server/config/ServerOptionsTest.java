@@ -60,7 +60,8 @@ class ServerOptionsTest {
         for (ServerOptions options : List.of(new NodeOptions(), new CoordinatorOptions())) {
             for (OptionSpec option : CommandSpec.forAnnotatedObject(options).options()) {
                 String key = "| `" + option.longestName().substring(2) + "` |";
-                String defaultValue = Objects.toString(option.initialValue(), "");
+                String defaultValue =
+                        List.of().equals(option.initialValue()) ? "" : Objects.toString(option.initialValue(), "");
                 assertThat(rows.stream().filter(row -> row.startsWith(key)))
                         .as("the row %s in docs/configuration.md", key)
                         .anyMatch(row -> row.contains(defaultValue));

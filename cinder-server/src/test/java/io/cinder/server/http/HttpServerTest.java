@@ -335,6 +335,8 @@ class HttpServerTest {
             upload.exchange.sendJson(200, upload.readToEnd());
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .contains("complete 2");
+            drain.join();
+            startedUploads.clear();
         }
     }
 

@@ -18,6 +18,9 @@ public final class ColumnParser {
     private static final int DEFAULT_DECIMAL_SCALE = 9;
     private static final int DEFAULT_VARCHAR_BYTES = 65_533;
 
+    /// `FLOAT(p)` with a higher precision is DOUBLE, as in MySQL.
+    private static final int FLOAT_PRECISION_BITS = 24;
+
     private ColumnParser() {}
 
     /// Parses `name type [[NOT] NULL] [DEFAULT constant]`, with the attributes in either order. The default is returned
@@ -75,7 +78,7 @@ public final class ColumnParser {
             case "SMALLINT" -> skipDisplayWidth(tokens, DataType.SMALLINT);
             case "INT", "INTEGER", "MEDIUMINT" -> skipDisplayWidth(tokens, DataType.INT);
             case "BIGINT" -> skipDisplayWidth(tokens, DataType.BIGINT);
-            case "FLOAT" -> DataType.FLOAT;
+            case "FLOAT" -> parseParameter(tokens, 0) > FLOAT_PRECISION_BITS ? DataType.DOUBLE : DataType.FLOAT;
             case "DOUBLE", "REAL" -> DataType.DOUBLE;
             case "DECIMAL", "NUMERIC", "DEC", "DECIMALV2", "DECIMALV3", "DECIMAL32", "DECIMAL64", "DECIMAL128" ->
                 parseDecimal(tokens);

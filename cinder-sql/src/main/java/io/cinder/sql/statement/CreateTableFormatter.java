@@ -53,7 +53,9 @@ public final class CreateTableFormatter {
     private static String formatColumn(Column column, Map<String, String> properties) {
         String defaultValue = column.defaultValue();
         String comment = properties.get(TableComments.getColumnKey(column.id()));
-        return SqlText.quoteIdentifier(column.name()) + " " + column.type()
+        // SQLAlchemy's reflection knows only MySQL's lowercase type names.
+        return SqlText.quoteIdentifier(column.name()) + " "
+                + column.type().toString().toLowerCase(Locale.ROOT)
                 + (column.nullable() ? "" : " NOT NULL")
                 + (defaultValue == null ? "" : " DEFAULT " + SqlText.quoteString(defaultValue))
                 + (comment == null ? "" : " COMMENT " + SqlText.quoteString(comment));

@@ -30,13 +30,14 @@ final class CreateTableParser {
     private final List<Column> columns = new ArrayList<>();
     private final Map<String, Column> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, String> comments = new TreeMap<>();
+    private final List<String> ignoredHints = new ArrayList<>();
     private final Set<String> seenClauses = new HashSet<>();
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> orderColumnIds = List.of();
     private @Nullable List<Integer> hashColumnIds;
     private int bucketCount = DEFAULT_BUCKET_COUNT;
     private @Nullable Partitioning partitioning;
-    private Map<String, String> properties = Map.of();
+    private final Map<String, String> properties = new TreeMap<>();
 
     CreateTableParser(TokenCursor tokens) {
         this.tokens = tokens;
@@ -44,7 +45,7 @@ final class CreateTableParser {
 
     DdlStatement.CreateTable parseDefinition(QualifiedName table, boolean ifNotExists) {
         refuseQuery();
-        tokens.parseParenthesizedList(this::parseColumn);
+        tokens.parseParenthesizedList(this::parseColumnOrIndex);
         keyColumnIds = columns.stream()
                 .limit(DEFAULT_SORT_COLUMN_COUNT)
                 .map(Column::id)
@@ -61,17 +62,21 @@ final class CreateTableParser {
                 hashColumnIds == null ? sortColumnIds : hashColumnIds,
                 bucketCount,
                 partitioning);
-        return new DdlStatement.CreateTable(table, ifNotExists, schema, properties, comments);
+        return new DdlStatement.CreateTable(table, ifNotExists, schema, properties, comments, ignoredHints);
     }
 
-    private Column parseColumn() {
+    private String parseColumnOrIndex() {
+        if (tokens.accept("INDEX")) {
+            String name = StorageHints.skipIndex(tokens);
+            ignoredHints.add("INDEX " + name);
+            return name;
+        }
         tokens.refuse(
-                "tables have no constraints or secondary indexes; write a column of this name in backticks",
+                "tables have no constraints; write a column of this name in backticks",
                 "PRIMARY KEY",
                 "FOREIGN KEY",
                 "UNIQUE",
-                "CONSTRAINT",
-                "INDEX");
+                "CONSTRAINT");
         Column column = ColumnParser.parseColumn(tokens, columns.size());
         if (columnsByName.put(column.name(), column) != null) {
             throw createInvalidError("Column '%s' is defined twice".formatted(column.name()));
@@ -80,7 +85,7 @@ final class CreateTableParser {
         if (tokens.accept("COMMENT")) {
             comments.put(TableComments.getColumnKey(column.id()), tokens.parseString());
         }
-        return column;
+        return column.name();
     }
 
     private void parseClause() {
@@ -102,10 +107,18 @@ final class CreateTableParser {
         } else if (acceptClause("DISTRIBUTED BY")) {
             parseDistribution();
         } else if (acceptClause("PROPERTIES")) {
-            properties = tokens.parseProperties();
+            tokens.parseProperties().forEach(this::addProperty);
         } else {
             throw tokens.createError(
                     "ENGINE, DUPLICATE KEY, COMMENT, PARTITION BY, DISTRIBUTED BY, ORDER BY or PROPERTIES");
+        }
+    }
+
+    private void addProperty(String key, String value) {
+        if (StorageHints.isHint(key, value)) {
+            ignoredHints.add(key);
+        } else {
+            properties.put(key, value);
         }
     }
 

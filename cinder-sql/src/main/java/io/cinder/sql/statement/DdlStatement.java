@@ -19,7 +19,8 @@ public sealed interface DdlStatement {
             boolean ifNotExists,
             TableSchema schema,
             Map<String, String> properties,
-            Map<String, String> comments)
+            Map<String, String> comments,
+            List<String> ignoredHints)
             implements DdlStatement {}
 
     record CreateTableLike(QualifiedName table, boolean ifNotExists, QualifiedName source) implements DdlStatement {}

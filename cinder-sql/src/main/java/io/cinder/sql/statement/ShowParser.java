@@ -40,6 +40,15 @@ public final class ShowParser {
         if (tokens.accept("TABLETS", "TABLET")) {
             return new ShowStatement.Tablets(parseTableClause(tokens), RowFilter.parse(tokens));
         }
+        if (tokens.accept("ENGINES", "STORAGE ENGINES")) {
+            return new ShowStatement.Engines(RowFilter.parse(tokens));
+        }
+        if (tokens.accept("CHARSET", "CHARACTER SET")) {
+            return new ShowStatement.CharacterSets(RowFilter.parse(tokens));
+        }
+        if (tokens.accept("COLLATION")) {
+            return new ShowStatement.Collations(RowFilter.parse(tokens));
+        }
         return tokens.accept("BACKENDS", "NODES") ? new ShowStatement.Backends(RowFilter.parse(tokens)) : null;
     }
 

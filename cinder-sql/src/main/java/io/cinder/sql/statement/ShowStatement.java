@@ -23,5 +23,11 @@ public sealed interface ShowStatement {
 
     record Tablets(QualifiedName table, RowFilter filter) implements ShowStatement {}
 
+    record Engines(RowFilter filter) implements ShowStatement {}
+
+    record CharacterSets(RowFilter filter) implements ShowStatement {}
+
+    record Collations(RowFilter filter) implements ShowStatement {}
+
     record Backends(RowFilter filter) implements ShowStatement {}
 }

@@ -62,7 +62,8 @@ class DdlParserTest {
                         false,
                         original.schema(),
                         original.properties(),
-                        original.comments()));
+                        original.comments(),
+                        List.of()));
     }
 
     @ParameterizedTest

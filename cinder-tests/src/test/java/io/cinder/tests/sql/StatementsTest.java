@@ -53,6 +53,26 @@ class StatementsTest {
     }
 
     @Test
+    void acceptsStorageHintsAndIndexesWithWarning() {
+        RawResponse response = cluster.sendRequest(0, RawRequest.ofSql(database, """
+        CREATE TABLE hinted (id BIGINT, ratio FLOAT(53), INDEX by_id (id) USING INVERTED COMMENT 'lookup')
+        DISTRIBUTED BY RANDOM BUCKETS 4 PROPERTIES ("storage_format" = "V2")"""));
+        cluster.getClient().pushBatch(Push.ofText(database, "hinted", "hinted", "1,0.1234567890123\n"));
+
+        assertThat(response.body()).contains("no effect: INDEX by_id, storage_format");
+        assertThat(queryRows("SHOW CREATE TABLE hinted").getFirst()).contains("`ratio` double", "BY RANDOM BUCKETS 4");
+        assertThat(queryRows("SELECT * FROM hinted WHERE id = 1")).containsExactly("1|0.1234567890123");
+    }
+
+    @Test
+    void listsEngineCharacterSetAndCollation() {
+        assertThat(queryRows("SHOW ENGINES")).singleElement().asString().startsWith("OLAP|DEFAULT|");
+        assertThat(queryRows("SHOW CHARSET")).containsExactly("utf8mb4|UTF-8 Unicode|utf8mb4_bin|4");
+        assertThat(queryRows("SHOW COLLATION WHERE Charset = 'utf8mb4'"))
+                .containsExactly("utf8mb4_bin|utf8mb4|46|Yes|Yes|1");
+    }
+
+    @Test
     void everyNodeSeesDdlAsSoonAsItReturns() {
         for (String ddl : List.of("CREATE TABLE transient LIKE sales", "DROP TABLE transient")) {
             executeStatement(ddl);
