@@ -9,6 +9,7 @@ import io.cinder.cli.cluster.LocalCluster;
 import io.cinder.cli.cluster.LocalProcess;
 import io.cinder.cli.support.TaskGroup;
 import io.cinder.cli.support.Waits;
+import io.cinder.cli.workload.CheckedPush;
 import io.cinder.cli.workload.RequestSample;
 import io.cinder.cli.workload.RequestSamples;
 import io.cinder.cli.workload.SalesBatch;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /// Loads a backlog into one table beside live pushes and queries, and measures that from the fault, if there is one.
 final class BacklogRun {
@@ -80,6 +82,7 @@ final class BacklogRun {
     private final Duration timeout;
     private final int survivorCount;
     private volatile int nodeCount;
+    private long deadlineNanos;
 
     BacklogRun(BenchContext context, SalesTable table, List<Entry> entries) {
         this.context = context;
@@ -100,6 +103,9 @@ final class BacklogRun {
 
     /// The measurement ends with the last fast upload, because the links of the slow ones then limit the rate.
     Result loadBacklog(int concurrency, SalesBatch liveBatch) {
+        // Preparing a push takes the lock of the answer checkers, which would delay the measured requests.
+        Queue<Runnable> unsent =
+                entries.stream().map(this::prepareEntry).collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
         Traffic live = context.createTraffic(table, context.getNodeIndexes().subList(0, survivorCount));
         long backlogNanos;
         Progress start;
@@ -113,9 +119,10 @@ final class BacklogRun {
                     context.options().queriesPerSecond, context.options().getDayCount());
             live.runFor(RECOVERY_TIME.multipliedBy(2));
             backlogNanos = System.nanoTime();
-            try (var gateways = new TaskGroup()) {
+            // Virtual threads are not preempted, so uploads on them would delay the measured requests too.
+            try (var gateways = new TaskGroup(Thread.ofPlatform().factory())) {
                 start = measureProgress();
-                startGateways(gateways, concurrency);
+                startGateways(gateways, unsent, concurrency);
                 if (fault != Fault.NONE) {
                     Waits.pollCondition(
                             timeout,
@@ -145,24 +152,25 @@ final class BacklogRun {
                 pushes.selectScheduled(recoveredNanos, Long.MAX_VALUE));
     }
 
-    private void startGateways(TaskGroup gateways, int concurrency) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        Queue<Entry> unsent = new ConcurrentLinkedQueue<>(entries);
+    private void startGateways(TaskGroup gateways, Queue<Runnable> unsent, int concurrency) {
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+
         for (int index = 0; index < concurrency; index++) {
             gateways.startTask(() -> {
-                for (Entry entry = unsent.poll(); entry != null; entry = unsent.poll()) {
-                    sendEntry(entry, deadlineNanos);
+                for (Runnable entry = unsent.poll(); entry != null; entry = unsent.poll()) {
+                    entry.run();
                 }
             });
         }
     }
 
-    private void sendEntry(Entry entry, long deadlineNanos) {
-        var gateway = new Gateway(
-                table.prepareCopy(entry.batch(), entry.authorization()),
-                () -> nodeCount,
-                context.options().requestTimeout,
-                deadlineNanos);
+    private Runnable prepareEntry(Entry entry) {
+        CheckedPush push = table.prepareCopy(entry.batch(), entry.authorization());
+        return () -> sendEntry(entry, push);
+    }
+
+    private void sendEntry(Entry entry, CheckedPush push) {
+        var gateway = new Gateway(push, () -> nodeCount, context.options().requestTimeout, deadlineNanos);
         Optional<RequestSample> answer = entry.isSlow() ? gateway.sendBatchSlowly() : gateway.sendBatch();
         answer.ifPresent(sample -> {
             batches.put(entry.authorization(), sample);

@@ -105,10 +105,11 @@ record ReconnectBurstScenario(BenchContext context) {
             traffic.startDayQueries(options.queriesPerSecond, options.getDayCount());
             traffic.startLoop(() -> pushCopy(table, liveBatch));
             for (int index = 0; index < options.getClientCount(); index++) {
-                traffic.startLoop(() -> pushCopy(
-                        table,
-                        backlog.get(ThreadLocalRandom.current().nextInt(backlog.size()))
-                                .batch()));
+                traffic.startLoop(() -> {
+                    BacklogRun.Entry entry =
+                            backlog.get(ThreadLocalRandom.current().nextInt(backlog.size()));
+                    pushCopy(table, entry.batch(), entry.authorization());
+                });
             }
             traffic.runFor(options.warmup);
         }
@@ -205,7 +206,11 @@ record ReconnectBurstScenario(BenchContext context) {
     }
 
     private RequestSample pushCopy(SalesTable table, SalesBatch batch) {
-        return table.prepareCopy(batch, context.database().getAuthorization())
+        return pushCopy(table, batch, context.database().getAuthorization());
+    }
+
+    private RequestSample pushCopy(SalesTable table, SalesBatch batch, String authorization) {
+        return table.prepareCopy(batch, authorization)
                 .sendUntilAcknowledged(
                         ThreadLocalRandom.current().nextInt(context.database().getNodeCount()),
                         System.nanoTime(),

@@ -3,13 +3,23 @@ package io.cinder.cli.support;
 import com.google.common.base.Throwables;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/// Runs tasks on virtual threads. [#close] waits for all of them, and throws the first failure. Thread-safe.
+/// Runs each task on a new thread. [#close] waits for all of them, and throws the first failure. Thread-safe.
 public final class TaskGroup implements AutoCloseable {
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor;
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+    /// Uses virtual threads.
+    public TaskGroup() {
+        this(Thread.ofVirtual().factory());
+    }
+
+    public TaskGroup(ThreadFactory threads) {
+        executor = Executors.newThreadPerTaskExecutor(threads);
+    }
 
     public void startTask(Runnable task) {
         executor.execute(() -> {
