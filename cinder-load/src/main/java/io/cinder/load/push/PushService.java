@@ -21,14 +21,16 @@ public final class PushService {
 
     private final Loader loader;
     private final Scheduler scheduler;
-    private final AttemptTracker attemptTracker;
+    private final DiskQueue diskQueue;
     private final PushMetrics metrics;
 
     public PushService(Loader loader, PrometheusRegistry registry) {
         this.loader = loader;
         this.scheduler = loader.node().environment().scheduler();
-        this.attemptTracker =
+        var attemptTracker =
                 new AttemptTracker(loader.node(), loader.config().push().probeTimeout());
+        this.diskQueue = new DiskQueue(
+                loader, (request, body) -> new OnePhasePush(loader, attemptTracker, request, body).start());
         this.metrics = new PushMetrics(registry);
     }
 
@@ -39,7 +41,7 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        return runPush(request, () -> new OnePhasePush(loader, attemptTracker, request, body).start());
+        return runPush(request, () -> diskQueue.startPush(request, body));
     }
 
     /// Like [#startPush], but leaves its transaction prepared.
