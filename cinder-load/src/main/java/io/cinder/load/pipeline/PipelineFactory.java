@@ -75,14 +75,6 @@ public final class PipelineFactory {
         return new LoadPipeline(context, flowKey, input, options);
     }
 
-    public BodySpool createSpool(InputOptions options) {
-        return new BodySpool(context, options);
-    }
-
-    public long getWaitingCount() {
-        return context.admission().getWaitingCount();
-    }
-
     public boolean hasRecentPush() {
         return context.scheduler().getNanoTime() - lastPushNanos < RECENT_PUSH_NANOS;
     }

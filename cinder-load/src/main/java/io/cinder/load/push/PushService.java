@@ -21,16 +21,14 @@ public final class PushService {
 
     private final Loader loader;
     private final Scheduler scheduler;
-    private final DiskQueue diskQueue;
+    private final AttemptTracker attemptTracker;
     private final PushMetrics metrics;
 
     public PushService(Loader loader, PrometheusRegistry registry) {
         this.loader = loader;
         this.scheduler = loader.node().environment().scheduler();
-        var attemptTracker =
+        this.attemptTracker =
                 new AttemptTracker(loader.node(), loader.config().push().probeTimeout());
-        this.diskQueue = new DiskQueue(
-                loader, (request, body) -> new OnePhasePush(loader, attemptTracker, request, body).start());
         this.metrics = new PushMetrics(registry);
     }
 
@@ -41,7 +39,7 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        return runPush(request, () -> diskQueue.startPush(request, body));
+        return runPush(request, () -> new OnePhasePush(loader, attemptTracker, request, body).start());
     }
 
     /// Like [#startPush], but leaves its transaction prepared.
