@@ -13,6 +13,9 @@ final class Flow {
     /// Far above the time of an fsync, and far below the timeout of a write.
     private static final long MIN_CONGESTED_WRITE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /// A backlog yields first, so that the queue which it causes does not shrink the windows of other flows.
+    private static final long MIN_CONGESTED_BACKLOG_WRITE_NANOS = MIN_CONGESTED_WRITE_NANOS / 4;
+
     record Request(LoadAdmission.Ticket ticket, long sizeBytes, long startNanos, Runnable onGranted) {}
 
     final FlowKey key;
@@ -34,6 +37,11 @@ final class Flow {
         return windowBytes;
     }
 
+    /// Returns whether loads that are not small wait for admission.
+    boolean isBacklog() {
+        return key.sizeClass() != FlowKey.SizeClass.SMALL && !newRequests.isEmpty();
+    }
+
     boolean hasRequests() {
         return !admittedRequests.isEmpty() || !newRequests.isEmpty();
     }
@@ -53,7 +61,8 @@ final class Flow {
     /// replica that many loaders share.
     void recordWrite(long sizeBytes, long durationNanos, long maxWindowBytes) {
 
-        boolean isCongested = durationNanos > MIN_CONGESTED_WRITE_NANOS;
+        boolean isCongested =
+                durationNanos > (isBacklog() ? MIN_CONGESTED_BACKLOG_WRITE_NANOS : MIN_CONGESTED_WRITE_NANOS);
         windowBytes =
                 Math.clamp(isCongested ? windowBytes - sizeBytes / 2 : windowBytes + sizeBytes, 1, maxWindowBytes);
     }

@@ -165,9 +165,9 @@ public final class LoadAdmission {
             flow.recordWrite(computeCost(sizeBytes), durationNanos, Math.max(chunkBytes, capacityBytes / 3));
         }
 
-        /// Returns whether this load is part of a backlog: it is not small, and others of its flow wait for admission.
+        /// See [Flow#isBacklog].
         public boolean isBacklog() {
-            return flow.key.sizeClass() != FlowKey.SizeClass.SMALL && !flow.newRequests.isEmpty();
+            return flow.isBacklog();
         }
 
         /// Releases everything, and ignores later changes.

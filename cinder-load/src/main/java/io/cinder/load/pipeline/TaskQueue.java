@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /// Limits the running tasks of loads, because each needs a [TaskWorkspace]. It belongs to the event loop.
 ///
-/// Tasks of a backlog get at most half of the workspaces, so that another task seldom waits for one.
+/// Tasks of a backlog get a quarter of the workspaces, so that another task seldom waits for one.
 final class TaskQueue {
     /// The size of a workspace, in chunks.
     static final int WORKSPACE_CHUNK_COUNT = 7;
@@ -74,7 +74,9 @@ final class TaskQueue {
         while (runningCount < maxRunningCount && !tasks.isEmpty()) {
             tasks.remove().run();
         }
-        while (runningCount < maxRunningCount && runningBacklogCount < maxRunningCount / 2 && !backlogTasks.isEmpty()) {
+        while (runningCount < maxRunningCount
+                && runningBacklogCount < Math.ceilDiv(maxRunningCount, 4)
+                && !backlogTasks.isEmpty()) {
             backlogTasks.remove().run();
         }
     }
