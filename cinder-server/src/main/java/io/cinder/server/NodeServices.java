@@ -9,6 +9,7 @@ import io.cinder.load.push.PushService;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.RoutineLoadService;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.node.NodeProber;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.server.config.NodeConfig;
 import io.cinder.storage.StorageService;
@@ -40,6 +41,7 @@ public record NodeServices(
                 .applyToEither(context.coordinator().getPositionTracker().getRefusal(), cause -> cause);
         Futures.addCallback(termination, context.environment().scheduler(), onTermination, onTermination);
         return storage.start().thenApply(_ -> {
+            NodeProber.start(context);
             var _ = new FileTaskRunner(context, config.fileTasks(), fileSources, storage.getPieceMerger(), registry);
             new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
             return new NodeServices(context, storage, loader, pushes, engine);

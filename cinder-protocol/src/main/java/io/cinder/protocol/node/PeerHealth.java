@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /// What a node knows about the responsiveness of the others. Loads, scans and repairs all report to it, so a stall
@@ -15,13 +16,13 @@ import java.util.function.Function;
 ///
 /// It only orders choices: a node that is not healthy must still be tried when no other can serve.
 public final class PeerHealth {
-    /// A paused node then delays about 2% of the scans, and a recovered one soon gets its share again.
-    private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
+    /// A recovered node soon gets its share again. [NodeProber] extends the suspicion of one that has not recovered.
+    static final Duration SUSPICION_DURATION = Duration.ofSeconds(2);
 
     /// In the order of preference.
     public enum Status {
         RESPONSIVE,
-        /// It was suspected earlier, and has answered nothing since. Requests that are cheap to hedge should probe it.
+        /// It was suspected earlier, and has answered nothing since.
         UNCONFIRMED,
         /// It was slow or failed a moment ago.
         SUSPECTED,
@@ -35,6 +36,7 @@ public final class PeerHealth {
     private final Function<NodeId, Optional<NodeDescriptor>> findNode;
     private final Map<NodeId, Long> suspicionNanosByNode = new HashMap<>();
     private final Map<NodeId, Response> lastResponses = new HashMap<>();
+    private Consumer<NodeId> suspicionListener = _ -> {};
 
     public PeerHealth(Scheduler scheduler, Function<NodeId, Optional<NodeDescriptor>> findNode) {
         this.scheduler = scheduler;
@@ -46,6 +48,11 @@ public final class PeerHealth {
     /// Responses do not shorten the suspicion, because a node with a slow disk still answers some requests at once.
     public void suspectNode(NodeId nodeId) {
         suspicionNanosByNode.put(nodeId, scheduler.getNanoTime());
+        suspicionListener.accept(nodeId);
+    }
+
+    void setSuspicionListener(Consumer<NodeId> listener) {
+        suspicionListener = listener;
     }
 
     /// @param requestNanos when the answered request was sent
@@ -63,7 +70,7 @@ public final class PeerHealth {
         if (suspicionNanos == null) {
             return Status.RESPONSIVE;
         }
-        if (scheduler.getNanoTime() - suspicionNanos < SUSPICION_NANOS) {
+        if (scheduler.getNanoTime() - suspicionNanos < SUSPICION_DURATION.toNanos()) {
             return Status.SUSPECTED;
         }
         Response response = lastResponses.get(nodeId);
