@@ -72,7 +72,8 @@ scanner, and failed attempts back off.
 | With `-XX:UseAVX=2`, before 292e8cc: CSV; JSON | 0.80; 0.84 |
 
 Segments have the same bytes as before, unless a chunk has so many values that it is cut into several batches. The cut then
-falls on another row: `200-columns` grew by 0.03%, and `mostly-null` by 0.3%.
+falls on another row. Large blocks moved it enough to enlarge `mostly-null` by 0.2%, so blocks are small near the cut, and
+the sizes of both wide tables differ by under 0.01%.
 
 The profile is flat again. Its largest part, 17%, copies each field's words for the kernels, at 22 instructions per number, of
 which six are range checks. Not built, each with an estimated gain of 3 to 7%: narrower vectors, several columns packed into

@@ -37,6 +37,7 @@ public final class BatchBuilder {
     /// Rows that stay in the vectors until [#finishBatch] removes them all in one pass.
     private final BitSet discardedRows = new BitSet();
     private int rowCount;
+    private int maxBlockRowCount;
     private int internerCount;
     private int maxRowCount = Integer.MAX_VALUE;
     private Runnable onBatchFull = () -> {};
@@ -134,6 +135,7 @@ public final class BatchBuilder {
         if (blockRowCount == 0) {
             return;
         }
+        maxBlockRowCount = Math.max(maxBlockRowCount, blockRowCount);
         if (writers.isEmpty()) {
             createWriters(estimateRowCount());
         }
@@ -158,6 +160,7 @@ public final class BatchBuilder {
             }
         }
         rowCount += blockRowCount;
+        tokenizer.setNearRowLimit(rowCount < maxRowCount && maxRowCount - rowCount < maxBlockRowCount);
         onProgress.accept(rowOffsets[rowCount - 1]);
         table.clear(mapping.fieldCount());
     }

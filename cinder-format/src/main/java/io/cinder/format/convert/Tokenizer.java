@@ -19,6 +19,9 @@ public interface Tokenizer {
 
     boolean hasRemaining();
 
+    /// Asks for small blocks while a large one would take the batch far beyond its row limit.
+    default void setNearRowLimit(boolean isNearRowLimit) {}
+
     /// Reads records until the table is full or the range ends.
     void readRecords() throws MalformedRecordException;
 

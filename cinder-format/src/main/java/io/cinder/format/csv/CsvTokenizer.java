@@ -26,6 +26,7 @@ final class CsvTokenizer implements Tokenizer {
     private final DelimiterIndexer indexer;
     private final boolean isIndexable;
     private byte[] buffer = new byte[0];
+    private boolean isNearRowLimit;
     private int inputBytes;
     private int limit;
 
@@ -55,6 +56,11 @@ final class CsvTokenizer implements Tokenizer {
     @Override
     public boolean hasRemaining() {
         return cursor.getPosition() < limit;
+    }
+
+    @Override
+    public void setNearRowLimit(boolean isNearRowLimit) {
+        this.isNearRowLimit = isNearRowLimit;
     }
 
     @Override
@@ -93,7 +99,8 @@ final class CsvTokenizer implements Tokenizer {
     private int getBlockBytes() {
         int columnsPerField =
                 layout.mapping().fieldByColumn().length / layout.mapping().fieldCount();
-        return Math.clamp(inputBytes / 16, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES) / Math.max(columnsPerField, 1);
+        return Math.clamp(isNearRowLimit ? 0 : inputBytes / 16, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
+                / Math.max(columnsPerField, 1);
     }
 
     /// Concatenated files have a byte order mark before the first line of each.
