@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.reflect.ClassPath;
 import com.google.common.reflect.Reflection;
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
 import io.cinder.server.memory.ClientMemory;
@@ -37,6 +38,9 @@ final class RequestPathWarmUp {
         try {
             ClassPath.from(RequestPathWarmUp.class.getClassLoader()).getAllClasses().stream()
                     .filter(type -> PACKAGE_PREFIXES.stream().anyMatch(type.getName()::startsWith))
+                    // Vector kernels cannot be linked without their module.
+                    .filter(type ->
+                            VectorSupport.IS_ENABLED || !type.getSimpleName().startsWith("Vector"))
                     .forEach(type -> Reflection.initialize(type.load()));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
