@@ -58,3 +58,30 @@ CPU time for 600 ms is still replaced, because it cannot be told from a paused o
 | A longer fixed timeout | Not built. It would slow every failover. |
 | A leader waits longer only if it lost its quorum in the last 30 s | 12 terms with slow followers, whose snapshots were just over 30 s apart. |
 | A leader always waits 4.8 s; followers and candidates scale their timeouts by their own task durations | **Built.** A replaced leader then answers heartbeats for longer, so clients no longer take those answers as proof of leadership. |
+
+## A leader whose process ends
+
+Commits stopped for about 720 ms after SIGKILL, as after SIGSTOP, although the kernel closes a dead process's
+connections at once. Since d5ab741, a follower whose connection to the leader closes lets its last heartbeat expire and asks
+for pre-votes. Members that still hear from the leader refuse, so no clock and no single connection decides.
+
+| Problem | Solution |
+|---|---|
+| All followers see the exit together, and would split the vote. | They start 5 ms apart, in the order of their names. |
+| The follower with the longer log asks first, is refused, and would wait 300 to 550 ms. | It asks again when the other one asks it. |
+| Clients probe every 100 ms. | A follower holds each probe for 200 ms, and answers when it is elected. |
+| Members that started together also check their timeouts together. One granted a pre-vote and started its own 0.1 ms later; the split vote made that failover 969 ms. | A member that grants a pre-vote waits 100 ms before its own. A whole timeout would let a member that cannot win block the others. |
+
+Faster probes exposed a wrong assumption. A client skipped the check of the leader's log if the same address had answered within 600 ms.
+In `OldCoordinatorDisksTest`, the coordinators restarted on old disks within that time, and a node read an older log. A closed connection
+now always causes the check.
+
+Longest gap between commits on real processes, with 50 clients, 3 coordinators and 4 nodes on 8 vCPUs:
+
+| Fault | Before (06d71b1, one run, another machine) | After |
+|---|--:|---|
+| SIGKILL | 718 ms | 78, 87, 87, 91, 110, 176 ms |
+| SIGSTOP | 720 ms | 695, 696, 701 ms; 672 to 771 ms in four runs with other batching rules |
+| SIGKILL with 4 clients, on an overloaded machine | | 248, 251 ms |
+
+Each of the first nine faults took one term. The changes were not measured separately.

@@ -1,0 +1,29 @@
+# Work without loads
+
+## Problem
+
+The target is 0.5% of a core per idle node. Five seconds after 64 KB pushes, with a profiler attached, a node used 0.83%,
+and the three coordinators together 7%.
+
+## Causes
+
+| Cause | Change in b3594d4 |
+|---|---|
+| The leader read 2,000 labels a second to find expired ones. After a `DROP`, each pass also skipped all their tombstones: about 60% of the coordinators' idle profile. | A cycle starts only after a change to the catalog, or while a table has a label retention. |
+| A node without an event for 200 ms polled every coordinator. A push reaches three nodes, so in a large cluster that is nearly every node, and each event was sent three times. | The heartbeat response has the index of the node's newest event. The node polls the others only if it lacks that. An idle node sends 1 poll a second instead of 3. |
+| Each answered heartbeat woke the node again after 100 ms, to check pending calls. | The timer ends with the last call. |
+
+We had assumed that every node receives a response for every push. Polls were already answered only for the nodes with an event.
+
+The cost: a paused coordinator now delays a node's events by up to 500 ms instead of 200. A read that waits still asks all after 4 ms.
+
+## Result
+
+Percent of a core per node, 15 to 30 s after a short load on a new cluster, in two runs on 8 quiet vCPUs. The machine differs
+from the one above, so the gain of each change is unknown.
+
+| Event loop | JIT compilers | G1 refinement | Other | All |
+|--:|--:|--:|--:|--:|
+| 0.26, 0.27 | 0.27, 0.32 | 0.08, 0.09 | 0.10, 0.10 | **0.70, 0.78** |
+
+So a node misses the target while it still compiles.
