@@ -55,6 +55,8 @@ Three nodes of 512 MiB on a busy machine. No run ended a process, miscounted row
 | Seed 2, two rounds, seven kinds at once, before requests of tiny chunks could be evicted | 2 of 124 |
 | Seed 3, large, compressed and sparse pushes only | 0 of 58 |
 | Seed 4, all 13 kinds at once | 0 of 101 |
+| Seed 5, two rounds, while any query of up to 8 MiB could use the last 4% | 2 of 273 |
+| Seed 5, now that a query must leave as much free as it holds | 0 of 252 |
 
 Known costs: large requests that compete can all be refused (65 of 65 looping joins, 31 of 32 large statements), because
 none has priority. Clients that leave large results unread keep other queries waiting until the write timeout. The

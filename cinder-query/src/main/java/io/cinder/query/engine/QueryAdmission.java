@@ -3,8 +3,8 @@ package io.cinder.query.engine;
 import com.google.common.util.concurrent.Monitor;
 import io.cinder.query.memory.QueryMemoryPool;
 
-/// Makes queries wait while so many run that their fixed costs fill half of the memory that queries can get now.
-/// Thread-safe.
+/// Makes queries wait while so many run that their fixed costs fill half of the memory that queries can get now, or
+/// while those of one more do not fit. Thread-safe.
 final class QueryAdmission {
     /// Charged to each query for its physical plan and for the buffers that encode its result.
     static final long BASE_QUERY_BYTES = 1 << 20;
@@ -15,7 +15,9 @@ final class QueryAdmission {
 
     QueryAdmission(QueryConfig config, QueryMemoryPool pool) {
         long fixedBytes = BASE_QUERY_BYTES + config.routing().windowBytes();
-        hasCapacity = monitor.newGuard(() -> runningCount * fixedBytes < pool.getCapacityBytes() / 2);
+        hasCapacity = monitor.newGuard(() -> runningCount == 0
+                || (runningCount * fixedBytes < pool.getCapacityBytes() / 2
+                        && fixedBytes < pool.getAvailableBytes() / 2));
     }
 
     int getWaitingCount() {

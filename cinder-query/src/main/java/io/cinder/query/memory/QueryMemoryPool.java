@@ -9,22 +9,19 @@ import io.cinder.core.memory.MemoryReservation;
 ///
 /// It refuses rather than waits, because queries that hold memory while they wait for more would deadlock.
 public final class QueryMemoryPool {
-    /// Several times what a dashboard query needs, on the node that receives it or on one that scans for it.
-    private static final long MAX_SMALL_QUERY_BYTES = 8 << 20;
 
     private final MemoryPool pool;
     private final long maxQueryBytes;
 
-    /// Large queries leave this part of the guarantee free, so neither they nor other pools can starve dashboards.
+    /// A query must leave as much free as it holds, up to this part of the guarantee. So neither larger queries nor
+    /// other
+    /// pools can take the memory of a dashboard query.
     private final long reservedBytes;
-
-    private final long smallQueryBytes;
 
     public QueryMemoryPool(MemoryPool pool, long maxQueryBytes) {
         this.pool = pool;
         this.maxQueryBytes = maxQueryBytes;
         reservedBytes = Math.clamp(pool.getLimitBytes() - maxQueryBytes, 0, pool.getGuaranteedBytes() / 2);
-        smallQueryBytes = Math.clamp(MAX_SMALL_QUERY_BYTES, reservedBytes / 8, reservedBytes);
     }
 
     /// Returns the account of a new query or scan.
@@ -34,6 +31,10 @@ public final class QueryMemoryPool {
 
     public long getUsedBytes() {
         return pool.getUsedBytes();
+    }
+
+    public long getAvailableBytes() {
+        return pool.getAvailableBytes();
     }
 
     /// Returns what all queries together could hold now, which falls while other pools borrow.
@@ -54,9 +55,9 @@ public final class QueryMemoryPool {
                     "The query needs more than maxQueryMemoryBytes=%d; add a filter or a LIMIT, or put the smaller table of a join last"
                             .formatted(maxQueryBytes));
         }
-        boolean needsReserve = deltaBytes > 0
-                && neededBytes > smallQueryBytes
-                && deltaBytes > pool.getAvailableBytes() - reservedBytes;
+        boolean needsReserve =
+                deltaBytes > 0 && deltaBytes > pool.getAvailableBytes() - Math.min(neededBytes, reservedBytes);
+
         if (needsReserve || !reservation.tryAddBytes(deltaBytes)) {
             throw new CinderException(
                     ErrorCode.OVERLOADED,
