@@ -71,6 +71,10 @@ scanner, and failed attempts back off.
 | A merge of 12 chunks | 0.95 |
 | With `-XX:UseAVX=2`, before 292e8cc: CSV; JSON | 0.80; 0.84 |
 
+In a cluster of three nodes on 32 vCPUs, 6.1 GB of CSV pushes of 1 to 50 MB cost the load threads 3.32, 3.24 and 3.14 ms per MB
+before, and 2.79, 2.66 and 2.52 after, in alternating runs without a warm-up. That ratio, 0.82, is worse than the harness's,
+and the difference was not profiled. JSON was not timed in a cluster.
+
 Segments have the same bytes as before, unless a chunk has so many values that it is cut into several batches. The cut then
 falls on another row. Large blocks moved it enough to enlarge `mostly-null` by 0.2%, so blocks are small near the cut, and
 the sizes of both wide tables differ by under 0.01%.
