@@ -26,4 +26,6 @@ from the one above, so the gain of each change is unknown.
 |--:|--:|--:|--:|--:|
 | 0.26, 0.27 | 0.27, 0.32 | 0.08, 0.09 | 0.10, 0.10 | **0.70, 0.78** |
 
-So a node misses the target while it still compiles.
+**The target is missed.** After three idle minutes on a busy machine, a node still used 0.88%: the compilers 0.10, the event loop
+0.37 and G1 refinement 0.24, with 20 wake-ups a second. The next things to try are that thread, and sending the poll for
+routine loads together with the heartbeat.
