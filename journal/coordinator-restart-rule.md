@@ -46,3 +46,15 @@ Its first 1,300 seeds had no safety violation, but some never made progress.
   Only voters count now.
 - **A bit flip during creation (2 of the next 4,000 seeds)** blocked it forever. An intact peer with an empty log now
   shows that there was nothing to lose.
+
+## The steps of a start
+
+Every starting coordinator assumes that it has forgotten an entry or a vote.
+
+1. It picks a new *incarnation* number, and announces it to enough peers that every quorum contains one of them. Each
+   syncs the number, and replies with its term, last log position and member list. Peers with empty or damaged disks
+   do not count. The member list of the most up-to-date reply decides who the peers are.
+2. It adopts the highest term, as already voted.
+3. It takes part in no election of a candidate, itself included, whose log ends before that of a voter that replied.
+4. Every Raft message carries all incarnations that its sender knows. A leader or candidate that learns of a new one
+   discards that member's earlier acknowledgements and vote before it counts the message.

@@ -63,3 +63,14 @@ has only 150 queries, on a table that keeps growing, so the comparison is weak. 
 The rebuilds reached at most 53 to 65% of the sum of the limits. In the first run, the busiest target got 440 MB, near its
 limit, and the mean was 270: with 36 tablets for 9 targets, shares are coarse. The model includes that effect. The
 earlier design was not run on these machines.
+
+## Rebuild time by bucket count
+
+Modelled for 10 TB on 240 nodes, with one table of 66 partitions and the default settings:
+
+| Buckets | Replica sets | Sources | Minutes from the loss, with 12 / 3 racks | Chance that 3 nodes lost at once share a tablet |
+|---|---|---|---|---|
+| Any, placed before `FINALIZE UPGRADE` | 80 | 2 | 172 | 0.004% |
+| 256 | 768 | 20 | 31 | 0.03% |
+| 1,024 | 3,070 | 70 | 12 / 12.5 | 0.13% |
+| 2,048 | 2,048 | 51 | 12 / 15 | 0.09% |

@@ -156,7 +156,7 @@ only if all followers have two.
 
 ## Replicas and maintenance, with real nodes
 
-[Deployment](../docs/deployment.md#measured-capacity) has the figures. Two need a comment:
+[The summary](#summary-for-release-010) has the figures. Two need a comment:
 
 - In `many-replicas`, the empty cluster's p99 (199 ms) was above the full one's (44 ms), so the baseline was disturbed and
   the ratio says little.
@@ -316,3 +316,61 @@ round trip was about 2 ms. Traffic went through tunnels that use the machines' o
 
 The history, with 10,414 commits and 11,660 reads, has no violation, and the benchmark's 14,743 loads gave no wrong
 answer. No other pause reached 0.5 s, so no timeout expired without a fault. Question 4 is open.
+
+## Summary for release 0.1.0
+
+Coordinators are always real processes. *Simulated* nodes use the real protocol and store nothing. Each figure is from
+one run, and bold ones miss their target. No check found a wrong answer.
+
+| Nodes | Setup | Figure | Target | Measured |
+|---|---|---|---|---|
+| 1,000 simulated | 1 million replicas, 8 cores, four runs | Reservation and commit p99, at 667 loads and 2,000 snapshots a second | 50 ms | 22 and 30 ms; **57 and 133 ms** with other benchmarks on the same disk |
+| | | Failover | 2 s | 0.8 to 0.9 s |
+| | | Saturation of the leader's event loop | | 2,540 to 2,980 loads/s |
+| 3 simulated | 100 million [labels](../docs/benchmark.md#control-plane), 1 GB heap, 4 shared cores | p99, relative to no labels | 1.5x | 1.45x, 1.12x, 1.31x (15 to 29 ms) |
+| | | Failover, relative to no labels | 1.5x | 0.7 to 1.1 s, against 0.8 s |
+| | | An empty coordinator catches up under load | | 80 s; load p99 469 ms on the shared disk |
+| 8 real | 60,000 replicas, 8 cores | Push p99, and that of the empty cluster | 1.5x + 20 ms | 44 ms, and 199 ms |
+| | | A restarted node serves all replicas | 20 s | 3.0 s |
+| | | Idle CPU; open files | No growth | 0.14 to 0.15 cores; 2,231 to 2,334 |
+| 4 real | Rolling restart, 4 shared cores | Failed pushes, with retries | 0 | 0; done in 59 s; push p99 268 ms |
+| 9 real | Loss of a rack, 8 cores, tmpfs | The same | 0 | 0; rebuilt in 33 s; push p99 39 ms |
+| 4 real | Replacing a node, 4 cores, tmpfs | The same | 0 | 0; done in 54 s; push p99 37 ms |
+| 240 real | `day`: 20 min, 60,000 replicas, 67 faults; 32 saturated cores, 62 GB | Push p99; in the worst fault window | 1 s; 3 s | 0.8 s; 2.6 s |
+| | | Query p50 and p99 | | 0.5 and 3.9 s; 3.6% took over 2 s |
+| | | Failed queries | 0 | **19** of 24,788; those that were logged were retryable refusals of the largest aggregate |
+| 12 real | One 2-core machine each | Throughput, relative to four clusters of 3 | 80% | 93% with 1 MB pushes (477 and 496 MB/s); 99% with 1 to 50 MB (577 and 587 MB/s) |
+| | | No commits after the leader is partitioned or loses power | | 0.7 to 0.9 s |
+| | | No commits after all machines lose power for 2 s | | 10 s |
+
+The `day` stores 33 GB, more than the machine's disk had, so 98 nodes kept their data on tmpfs, where an fsync costs nothing.
+Its coordinators and clients ran at nice -10, in place of machines of their own.
+
+The tail latency of 240 nodes on separate machines is not measured. By extrapolation from 12 machines, 2.5 GB/s of pushes
+need about 125 node cores. The commands, in the order of the table:
+
+```sh
+bin/cinder bench control-plane --duration 30
+bin/cinder bench fill-labels --dir DIR
+bin/cinder bench control-plane --dir DIR --nodes 3 --tables 1 --replicas 96 --duration 10 --disk empty
+bin/cinder bench --scenario many-replicas --nodes 8 --rate 30 --warmup 60
+bin/cinder bench --scenario rolling-restart --rate 67 --node-heap-mb 1024
+delays='--coordinator-setting replacement-delay-seconds=10 --coordinator-setting removal-delay-seconds=10'
+bin/cinder bench --scenario rack-loss --nodes 9 --racks 3 --rate 67 --node-heap-mb 1024 $delays
+bin/cinder bench --scenario replace-node --rate 67 --node-heap-mb 1024 $delays
+export MALLOC_ARENA_MAX=2
+bin/cinder cluster start --dir DIR --small-footprint --nodes 240 --query-nodes 8 --coordinators 5
+bin/cinder bench --dir DIR --scenario day --rate 67 --size-spread 50 --query-rate 20 --request-timeout 2 \
+  --warmup 30 --kafka HOST:PORT
+bin/cinder bench --url URLS --clients 12 --query-rate 0 --duration 20    # on four client machines at once
+bin/cinder verify --url URLS --duration 225 --history history.jsonl
+```
+
+The [sizing guidance](../docs/deployment.md#sizing) also rests on these figures:
+
+| Resource | Measured |
+|---|---|
+| Node heap | 8 MB of chunk cache served a selective query on a tablet of 15 million rows. Merging 120,000 groups from 32 tablets took up to 100 MB |
+| Node disk | 0.56 bytes per CSV byte of sales rows, for three replicas |
+| Coordinator | About 300 MB live with a million replicas; 0.8 cores on the leader at 40,000 loads a minute |
+| `--small-footprint` | 160 MB per node, and 620 MB per query node |
