@@ -53,7 +53,7 @@ measured separately.
   one was 50 to 110 ms with either priority.
 - *Three clusters on one disk.* Live latency grew to seconds in all three, whatever their settings, so the disk was
   probably saturated. A backlog now shrinks its window at a write time of 250 ms, and other flows at 1 s. It also gets a
-  quarter of the workspaces instead of half. These two changes were not measured separately.
+  quarter of the workspaces instead of half. All figures here precede these two changes.
 
 ## The throttle on replicas
 
