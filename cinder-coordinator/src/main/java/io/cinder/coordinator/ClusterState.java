@@ -5,7 +5,12 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.SnapshotReader;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
+import io.cinder.coordinator.correction.EarlierSnapshotReader;
+import io.cinder.coordinator.correction.RowRemovals;
+import io.cinder.coordinator.correction.VersionHistory;
 import io.cinder.coordinator.ddl.CatalogCommands;
+import io.cinder.coordinator.ddl.PurgeCommands;
+import io.cinder.coordinator.ddl.RemovalCommands;
 import io.cinder.coordinator.ddl.SchemaChanges;
 import io.cinder.coordinator.fileload.FileLoadCommands;
 import io.cinder.coordinator.fileload.FileLoadJobs;
@@ -57,7 +62,8 @@ record ClusterState(
         TransactionReaper reaper,
         TwoPhaseConflicts conflicts,
         TabletRemover tabletRemover,
-        FileLoadJobs fileLoads) {
+        FileLoadJobs fileLoads,
+        VersionHistory versionHistory) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
         var processor = new CommandProcessor(keyValueStore);
@@ -69,7 +75,9 @@ record ClusterState(
         var versions = new TabletVersions(store, catalog);
         var tablets = new TabletDirectory(store, catalog, versions);
         var feed = new PublishFeed(store, config.publishFeedBytes());
-        var bindingRecords = new BindingRecords(store, handlers, tablets, versions, feed);
+        var versionHistory = new VersionHistory(store, handlers, catalog, tablets);
+        var removals = new RowRemovals(store, tablets, versionHistory);
+        var bindingRecords = new BindingRecords(store, handlers, tablets, versions, feed, versionHistory);
         var labels = new LabelTable(store, handlers, catalog);
         var transactions = new OpenTransactions(store);
         var history = new TransactionHistory(store, handlers, transactions, labels);
@@ -100,10 +108,13 @@ record ClusterState(
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new FeatureLevelCommands(store, nodes, catalog).registerHandlers(handlers);
-        new SchemaChanges(catalog, nodes, feed).registerHandlers(handlers);
+        new SchemaChanges(catalog, nodes, feed, removals).registerHandlers(handlers);
         var routineLoads = new RoutineLoadJobs(store, catalog);
         routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
-        new SnapshotReader(store, catalog, nodes).registerHandlers(handlers);
+        new RemovalCommands(store, catalog, labels, transactions, history, removals).registerHandlers(handlers);
+        new PurgeCommands(store, catalog, tablets, transactions, removals).registerHandlers(handlers);
+        new EarlierSnapshotReader(catalog, versionHistory, removals).registerHandlers(handlers);
+        new SnapshotReader(store, catalog, nodes, removals).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
         new AssignmentReader(store, nodes, catalog, tablets, versions, bindingRecords, config.assignmentPageSize())
                 .registerHandlers(handlers);
@@ -124,6 +135,7 @@ record ClusterState(
                 reaper,
                 conflicts,
                 tabletRemover,
-                fileLoads);
+                fileLoads,
+                versionHistory);
     }
 }

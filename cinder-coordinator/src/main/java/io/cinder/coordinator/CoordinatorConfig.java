@@ -10,6 +10,7 @@ import java.time.Duration;
 /// @param maxIncomingReplicasPerNode how many replicas may be moving to one node at once
 /// @param tabletRemovalDelay how long dropped and moved replicas stay readable; at least the query timeout
 /// @param historyRetention how long the full record of a closed transaction stays
+/// @param snapshotRetention how long queries can read an earlier snapshot
 /// @param publishFeedBytes the heap for recent publish events
 /// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments or events ends
 public record CoordinatorConfig(
@@ -19,6 +20,7 @@ public record CoordinatorConfig(
         int maxIncomingReplicasPerNode,
         Duration tabletRemovalDelay,
         Duration historyRetention,
+        Duration snapshotRetention,
         int publishFeedBytes,
         int assignmentPageSize) {
     public static final CoordinatorConfig DEFAULT = new CoordinatorConfig(
@@ -34,6 +36,8 @@ public record CoordinatorConfig(
             Duration.ofMinutes(5),
             // Long enough to investigate a load after a weekend.
             Duration.ofDays(7),
+            // Covers the time from a nightly load to the next one.
+            Duration.ofHours(24),
             // 18 s of 40,000 loads a minute on 32 tablets each, which exceeds the node timeout.
             32 << 20,
             // About 300 KB, and a few milliseconds of the event loop. Most nodes need one page.

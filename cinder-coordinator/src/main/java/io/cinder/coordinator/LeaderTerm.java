@@ -120,6 +120,8 @@ final class LeaderTerm {
                 new LabelSweeper(state.labels(), state.catalog(), environment.random()),
                 nowMillis -> state.tabletRemover()
                         .planRemovals(nowMillis - config.tabletRemovalDelay().toMillis()),
+                nowMillis -> state.versionHistory()
+                        .planExpiry(nowMillis - config.snapshotRetention().toMillis()),
                 nowMillis -> state.history()
                         .planExpiry(nowMillis - config.historyRetention().toMillis()));
         tasks.forEach(this::schedulePass);

@@ -94,6 +94,7 @@ final class CoordinatorFixture {
                 2,
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
+                Duration.ofSeconds(40),
                 30_000,
                 assignmentPageSize);
     }

@@ -86,7 +86,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                 DdlParser.parseStatement(new TokenCursor(statement)).orElseThrow();
         var definition = new TableDefinition(parsed.table().name(), parsed.schema(), 3, Map.of());
         var descriptor = new TableDescriptor(new TableId(++catalogVersion), DATABASE.id(), definition);
-        tables.put(definition.name(), new TableSnapshot(descriptor, 1, 1, new TreeMap<>()));
+        tables.put(definition.name(), new TableSnapshot(descriptor, 1, 1, new TreeMap<>(), List.of()));
     }
 
     /// Makes later loads write all buckets to one tablet, as finalizing an upgrade does.
@@ -99,7 +99,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                     table.descriptor().id(),
                     DATABASE.id(),
                     table.descriptor().definition().shareTablets());
-            return new TableSnapshot(descriptor, 1, 1, table.partitions());
+            return new TableSnapshot(descriptor, 1, 1, table.partitions(), List.of());
         });
     }
 

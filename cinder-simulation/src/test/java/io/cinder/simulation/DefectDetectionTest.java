@@ -21,6 +21,7 @@ class DefectDetectionTest {
         "NO_LABEL_CHECK, promise=ONCE",
         "NO_ADMISSION, promise=PROGRESS",
         "READ_ACROSS_GAP, promise=NO_GAP",
+        "DELETE_RESERVED_IDS, promise=CORRECTED",
         // A replica never answers without a lost version, so lost data shows as a read that cannot succeed.
         "COMMIT_ON_ONE_ACKNOWLEDGEMENT, exceeds contiguousVersion",
         "NO_FSYNC, exceeds contiguousVersion"

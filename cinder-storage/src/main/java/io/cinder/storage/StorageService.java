@@ -1,7 +1,9 @@
 package io.cinder.storage;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.correction.PollPurgePass;
 import io.cinder.protocol.fileload.FetchPiece;
 import io.cinder.protocol.fileload.StagePieces;
 import io.cinder.protocol.node.NodeContext;
@@ -20,6 +22,9 @@ import io.cinder.storage.compaction.Scrubber;
 import io.cinder.storage.publish.HeartbeatSender;
 import io.cinder.storage.publish.PendingPartCleaner;
 import io.cinder.storage.publish.PublishSubscriber;
+import io.cinder.storage.purge.PurgeService;
+import io.cinder.storage.purge.RemovedRowFinder;
+import io.cinder.storage.purge.ReplicaEraser;
 import io.cinder.storage.repair.MergeExchange;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.PendingSegmentFetcher;
@@ -125,6 +130,15 @@ public final class StorageService {
     /// Any thread may call this.
     public boolean isReady() {
         return lifecycle.isServing();
+    }
+
+    /// Starts to serve purges. Storage cannot evaluate the conditions of deletes by itself.
+    public void servePurges(RemovedRowFinder finder) {
+        var eraser = new ReplicaEraser(
+                context.environment().memory().getPool(MemoryShare.COMPACTION), segments, replicas, verifier, finder);
+        lifecycle.registerHandler(
+                PollPurgePass.class,
+                new PurgeService(context.clusterEpoch(), pending, subscriber::getAppliedIndex, eraser)::pollPass);
     }
 
     public PieceMerger getPieceMerger() {

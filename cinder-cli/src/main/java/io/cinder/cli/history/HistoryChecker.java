@@ -19,6 +19,7 @@ import java.util.TreeMap;
 public final class HistoryChecker {
     private final List<HistoryEvent> events;
     private final Findings findings = new Findings();
+    private final CorrectionModel corrections = new CorrectionModel(findings);
     private final NavigableMap<Long, BatchHistory> batches = new TreeMap<>();
 
     private HistoryChecker(List<HistoryEvent> events) {
@@ -41,7 +42,13 @@ public final class HistoryChecker {
                 read.batches().forEach((batchId, digest) -> getBatch(batchId).addObservation(read, digest));
             case LabelRead read
             when read.showsCommit() -> getBatch(read.batchId()).addEvidence(read);
-            case LabelRead _, PartitionRead _, FailedRead _, Fault _, Stall _ -> {}
+            case LabelRead _,
+                    PartitionRead _,
+                    HistoryEvent.CorrectionStep _,
+                    HistoryEvent.CorrectedRead _,
+                    FailedRead _,
+                    Fault _,
+                    Stall _ -> {}
         }
     }
 
@@ -52,6 +59,8 @@ public final class HistoryChecker {
             case LabelRead read -> getBatch(read.batchId()).checkLabelRead(read);
             case PartitionRead read ->
                 findings.recordCheck(Promise.OFFSETS, read.showsPrefixAtStoredOffset(), read::toString);
+            case HistoryEvent.CorrectionStep step -> corrections.applyStep(step);
+            case HistoryEvent.CorrectedRead read -> corrections.checkRead(read);
             case Fault fault when fault.progressExpected() -> checkProgress(fault);
             case Stall stall -> findings.recordCheck(Promise.NO_STALL, false, stall::description);
             case Fault _, FailedRead _ -> {}

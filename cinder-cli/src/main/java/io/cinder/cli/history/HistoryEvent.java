@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(HistoryEvent.Read.class),
     @JsonSubTypes.Type(HistoryEvent.LabelRead.class),
     @JsonSubTypes.Type(HistoryEvent.PartitionRead.class),
+    @JsonSubTypes.Type(HistoryEvent.CorrectionStep.class),
+    @JsonSubTypes.Type(HistoryEvent.CorrectedRead.class),
     @JsonSubTypes.Type(HistoryEvent.FailedRead.class),
     @JsonSubTypes.Type(HistoryEvent.Fault.class),
     @JsonSubTypes.Type(HistoryEvent.Stall.class)
@@ -102,6 +104,31 @@ public sealed interface HistoryEvent {
             return rowCount == distinctCount && rowCount == endId && offsetBefore <= endId && endId <= offsetAfter;
         }
     }
+
+    /// An acknowledged step of the one client that removes rows.
+    record CorrectionStep(Interval interval, Action action, long operand) implements HistoryEvent {
+        /// Each batch has one row for each power of two below `1 << BATCH_ROW_COUNT`.
+        public static final int BATCH_ROW_COUNT = 16;
+
+        public enum Action {
+            /// Continues with the empty table number `operand`.
+            CREATE,
+            /// Loads batch number `operand`.
+            LOAD,
+            REVERT,
+            /// Deletes the rows whose value is `operand`.
+            DELETE,
+            PURGE,
+            /// Repeats the statement of step number `operand`, which must change nothing.
+            REPEAT
+        }
+    }
+
+    /// A query of that client, between two of its steps.
+    ///
+    /// @param isEarlier whether it requested `snapshot` with `FOR VERSION AS OF`
+    record CorrectedRead(Interval interval, long snapshot, boolean isEarlier, Map<Long, Digest> batches)
+            implements HistoryEvent {}
 
     /// A query or a label read without an answer, which a fault may cause.
     record FailedRead(Interval interval, String node, String request, String response) implements HistoryEvent {}

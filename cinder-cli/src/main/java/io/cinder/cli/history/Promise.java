@@ -9,7 +9,8 @@ public enum Promise {
     NO_GAP("A replica gives the exact answer for a snapshot, or none"),
     OFFSETS("A query sees each Kafka partition up to its stored offset"),
     NO_STALL("One faulty replica blocks nothing, and the cluster recovers"),
-    EXACT("Valid rows are stored exactly; invalid input loads nothing");
+    EXACT("Valid rows are stored exactly; invalid input loads nothing"),
+    CORRECTED("Reverts, deletes and earlier snapshots have exactly their rows");
 
     private final String statement;
 

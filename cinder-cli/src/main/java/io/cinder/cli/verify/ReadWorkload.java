@@ -120,7 +120,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
     }
 
     /// A repeated group is added up, so that the checker sees its rows twice.
-    private static Map<Long, Digest> parseDigests(JsonNode body) {
+    static Map<Long, Digest> parseDigests(JsonNode body) {
         return body.path("rows")
                 .valueStream()
                 .collect(Collectors.toMap(

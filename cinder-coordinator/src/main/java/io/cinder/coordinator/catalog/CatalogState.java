@@ -2,6 +2,7 @@ package io.cinder.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
@@ -10,10 +11,12 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,7 @@ public final class CatalogState {
     /// In the order of their IDs, dropped ones included.
     private final Map<TableId, TableState> tables = new LinkedHashMap<>();
 
+    private final List<Runnable> changeListeners = new ArrayList<>();
     private @Nullable Catalog cachedCatalog;
 
     public CatalogState(StateStore store) {
@@ -101,7 +105,8 @@ public final class CatalogState {
 
     public TableState addTable(DatabaseId databaseId, TableDefinition definition) {
         var descriptor = new TableDescriptor(new TableId(objectIds.allocateId()), databaseId, definition);
-        var table = new TableState(new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0));
+        EntryStamp creation = store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? store.getStamp() : null;
+        var table = new TableState(new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0, creation, 0));
         tables.put(table.getId(), table);
         updateTable(table, table.getStored());
         advanceVersion();
@@ -130,6 +135,11 @@ public final class CatalogState {
                 && partition.getLastCommitIndex() >= sharingIndex.getValue();
     }
 
+    public void markTablePurged(TableState table) {
+        updateTable(table, table.getStored().withPurgeIndex(store.getLogIndex()));
+        advanceVersion();
+    }
+
     void markTableDropped(TableState table) {
         updateTable(table, table.getStored().markDropped());
         advanceVersion();
@@ -149,9 +159,15 @@ public final class CatalogState {
         storedTables.deleteValue(table.getId().value());
     }
 
+    /// Adds a listener that runs within each command that changes the catalog, and may change state.
+    public void addChangeListener(Runnable listener) {
+        changeListeners.add(listener);
+    }
+
     /// Makes every node read the catalog again.
     public void advanceVersion() {
         version.advanceTo(store.getLogIndex());
         cachedCatalog = null;
+        changeListeners.forEach(Runnable::run);
     }
 }

@@ -118,7 +118,7 @@ public final class PartitionState {
         return tabletVersions[bucketIndex];
     }
 
-    long[] copyTabletVersions() {
+    public long[] copyTabletVersions() {
         return tabletVersions.clone();
     }
 

@@ -8,16 +8,27 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.metadata.RowRemoval;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Answers [ReadSnapshot] between two log entries, so that all of its versions belong to one log index.
 public final class SnapshotReader {
     private final StateStore store;
     private final CatalogState catalog;
     private final NodeRegistry nodes;
+    private final RemovalSource removals;
 
-    public SnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes) {
+    @FunctionalInterface
+    public interface RemovalSource {
+        /// Returns all removals of the table, or null if those of the snapshot at `knownIndex` are still sufficient.
+        @Nullable
+        List<RowRemoval> findChangedRemovals(TableState table, long knownIndex);
+    }
+
+    public SnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes, RemovalSource removals) {
+        this.removals = removals;
         this.store = store;
         this.catalog = catalog;
         this.nodes = nodes;
@@ -63,6 +74,11 @@ public final class SnapshotReader {
                         partition.copyTabletVersions(),
                         catalog.hasSharedTablets(partition)))
                 .toList();
-        return new ReadSnapshot.TableDelta(table.getId(), table.getLayoutVersion(), remainingIds, changes);
+        return new ReadSnapshot.TableDelta(
+                table.getId(),
+                table.getLayoutVersion(),
+                remainingIds,
+                changes,
+                removals.findChangedRemovals(table, knownIndex));
     }
 }

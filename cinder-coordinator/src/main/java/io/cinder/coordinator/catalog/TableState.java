@@ -1,5 +1,6 @@
 package io.cinder.coordinator.catalog;
 
+import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// One table in memory, with its current partitions. Only this package changes it, on the event loop.
 public final class TableState {
@@ -17,22 +19,34 @@ public final class TableState {
     /// @param layoutVersion the log index of the last change to the schema, the partitions or their placement
     /// @param removalCount how many partitions have been dropped or replaced
     /// @param lastRemovalIndex the log index at which that last happened
+    /// @param creation null for a table from feature level 1
+    /// @param purgeIndex the log index of the last purge
     record Stored(
-            TableDescriptor descriptor, boolean dropped, long layoutVersion, long removalCount, long lastRemovalIndex) {
+            TableDescriptor descriptor,
+            boolean dropped,
+            long layoutVersion,
+            long removalCount,
+            long lastRemovalIndex,
+            @Nullable EntryStamp creation,
+            long purgeIndex) {
         Stored withLayoutVersion(long logIndex) {
-            return new Stored(descriptor, dropped, logIndex, removalCount, lastRemovalIndex);
+            return new Stored(descriptor, dropped, logIndex, removalCount, lastRemovalIndex, creation, purgeIndex);
         }
 
         Stored withDescriptor(TableDescriptor newDescriptor, long logIndex) {
-            return new Stored(newDescriptor, dropped, logIndex, removalCount, lastRemovalIndex);
+            return new Stored(newDescriptor, dropped, logIndex, removalCount, lastRemovalIndex, creation, purgeIndex);
         }
 
         Stored countRemoval(long logIndex) {
-            return new Stored(descriptor, dropped, logIndex, removalCount + 1, logIndex);
+            return new Stored(descriptor, dropped, logIndex, removalCount + 1, logIndex, creation, purgeIndex);
+        }
+
+        Stored withPurgeIndex(long logIndex) {
+            return new Stored(descriptor, dropped, layoutVersion, removalCount, lastRemovalIndex, creation, logIndex);
         }
 
         Stored markDropped() {
-            return new Stored(descriptor, true, layoutVersion, removalCount, lastRemovalIndex);
+            return new Stored(descriptor, true, layoutVersion, removalCount, lastRemovalIndex, creation, purgeIndex);
         }
     }
 
@@ -62,6 +76,21 @@ public final class TableState {
     /// Returns a number that increases whenever the table loses data.
     public long getRemovalCount() {
         return stored.removalCount();
+    }
+
+    /// Returns the log index at which the table was created, or was last purged or lost a partition.
+    public long getHistoryStartIndex() {
+        return Math.max(
+                Math.max(stored.lastRemovalIndex(), stored.purgeIndex()),
+                findCreation().map(EntryStamp::logIndex).orElse(0L));
+    }
+
+    public long getPurgeIndex() {
+        return stored.purgeIndex();
+    }
+
+    public Optional<EntryStamp> findCreation() {
+        return Optional.ofNullable(stored.creation());
     }
 
     public Optional<PartitionState> findPartition(long key) {

@@ -41,6 +41,7 @@ public final class TabletDirectory {
     private final CatalogState catalog;
     private final TabletVersions versions;
     private final List<Consumer<PartitionState>> dropListeners = new ArrayList<>();
+    private final List<Consumer<PartitionState>> deleteListeners = new ArrayList<>();
     private final List<HolderListener> holderListeners = new ArrayList<>();
     private final StoredMap<PartitionState.Stored> storedPartitions;
     private final StoredMap<TabletPlacement> storedPlacements;
@@ -94,6 +95,16 @@ public final class TabletDirectory {
 
     public void removeHolderListener(HolderListener listener) {
         holderListeners.remove(listener);
+    }
+
+    /// Like [#addDropListener], after a dropped partition has been deleted.
+    public void addDeleteListener(Consumer<PartitionState> listener) {
+        deleteListeners.add(listener);
+    }
+
+    /// Returns a number that the IDs of all later partitions exceed.
+    public long getLastPartitionId() {
+        return partitionIds.getLastId();
     }
 
     public int getReplicaCount() {
@@ -178,6 +189,11 @@ public final class TabletDirectory {
 
     /// No query has seen a staged partition, so its removal is due at once.
     public void discardStagedPartition(PartitionState partition) {
+        makeRemovalDue(partition);
+    }
+
+    /// Lets the tablets of a dropped partition be removed, even if queries still read them.
+    public void makeRemovalDue(PartitionState partition) {
         updatePartition(partition, partition.getStored().markDropped(Long.MIN_VALUE));
     }
 
@@ -200,6 +216,7 @@ public final class TabletDirectory {
         droppedPartitions.remove(partition.getId());
         droppedPartitionCounts.remove(partition.getTable().getId());
         deleteTableIfUnused(partition.getTable());
+        deleteListeners.forEach(listener -> listener.accept(partition));
     }
 
     private void deleteTableIfUnused(TableState table) {

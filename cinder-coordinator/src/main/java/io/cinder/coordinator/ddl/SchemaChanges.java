@@ -2,6 +2,7 @@ package io.cinder.coordinator.ddl;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.publish.PublishFeed;
@@ -24,8 +25,10 @@ public final class SchemaChanges {
     private final CatalogState catalog;
     private final NodeRegistry nodes;
     private final PublishFeed feed;
+    private final RowRemovals removals;
 
-    public SchemaChanges(CatalogState catalog, NodeRegistry nodes, PublishFeed feed) {
+    public SchemaChanges(CatalogState catalog, NodeRegistry nodes, PublishFeed feed, RowRemovals removals) {
+        this.removals = removals;
         this.catalog = catalog;
         this.nodes = nodes;
         this.feed = feed;
@@ -56,7 +59,11 @@ public final class SchemaChanges {
         for (AlterColumns.Change change : command.changes()) {
             schema = switch (change) {
                 case AlterColumns.Add add -> addColumn(schema, add, properties);
-                case AlterColumns.Drop drop -> dropColumn(schema, drop.columnName(), properties);
+                case AlterColumns.Drop drop -> {
+                    schema.findColumn(drop.columnName())
+                            .ifPresent(column -> removals.checkColumnDroppable(table.getId(), column));
+                    yield dropColumn(schema, drop.columnName(), properties);
+                }
             };
         }
         catalog.replaceDefinition(

@@ -33,6 +33,9 @@ import java.util.function.Consumer;
 public final class LabelTable {
     static final int KEY_BYTES = 16;
 
+    /// Below the removal count of every table, so the load's data counts as removed.
+    private static final long REVERTED_REMOVAL_COUNT = -1;
+
     /// @param removalCount the table's removal count at the commit
     record CompactRecord(
             TransactionId transactionId,
@@ -85,16 +88,43 @@ public final class LabelTable {
 
     /// Records that `label` commits in the entry that is being applied.
     public void addLoad(TableState table, Label label, CommitTransaction commit) {
+        addLabel(
+                table,
+                label,
+                commit.transactionId(),
+                commit.fingerprint(),
+                commit.counters().loadedRowCount());
+    }
+
+    public void addLabel(
+            TableState table, Label label, TransactionId transactionId, Fingerprint fingerprint, long rowCount) {
         records.putValue(
                 computeKey(table.getDescriptor().databaseId(), label),
                 new CompactRecord(
-                        commit.transactionId(),
+                        transactionId,
                         table.getId(),
-                        commit.fingerprint(),
+                        fingerprint,
                         store.getLogIndex(),
-                        commit.counters().loadedRowCount(),
+                        rowCount,
                         table.getRemovalCount(),
                         TimeUnit.MILLISECONDS.toSeconds(store.getLogTimeMillis())));
+    }
+
+    /// Tells later duplicates of this commit that its rows are removed.
+    public void markReverted(DatabaseId databaseId, Label label, TransactionId transactionId) {
+        byte[] key = computeKey(databaseId, label);
+        records.findValue(key)
+                .filter(record -> record.transactionId().equals(transactionId))
+                .ifPresent(record -> records.putValue(
+                        key,
+                        new CompactRecord(
+                                transactionId,
+                                record.tableId(),
+                                record.fingerprint(),
+                                record.commitIndex(),
+                                record.rowCount(),
+                                REVERTED_REMOVAL_COUNT,
+                                record.logTimeSeconds())));
     }
 
     StoredMap<CompactRecord> getRecords() {

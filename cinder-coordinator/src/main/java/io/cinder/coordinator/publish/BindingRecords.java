@@ -6,6 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.catalog.TabletVersions;
+import io.cinder.coordinator.correction.VersionHistory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
@@ -37,6 +38,7 @@ public final class BindingRecords {
     private final TabletDirectory tablets;
     private final TabletVersions versions;
     private final PublishFeed feed;
+    private final VersionHistory history;
     private final StoredMap<BindingRecord> records;
     private final StoredCounter sequenceNumbers;
     private final RangeSet<Long> retainedRanges = TreeRangeSet.create();
@@ -47,7 +49,9 @@ public final class BindingRecords {
             HandlerRegistry handlers,
             TabletDirectory tablets,
             TabletVersions versions,
-            PublishFeed feed) {
+            PublishFeed feed,
+            VersionHistory history) {
+        this.history = history;
         this.store = store;
         this.tablets = tablets;
         this.versions = versions;
@@ -70,11 +74,14 @@ public final class BindingRecords {
         }
         var bindings = new ArrayList<VersionBinding>(manifests.size());
         var placements = new ArrayList<TabletPlacement>(manifests.size());
+        var touchedTablets = new ArrayList<TabletState>(manifests.size());
         for (TabletManifest manifest : manifests) {
             TabletState tablet = tablets.findTablet(manifest.tabletId()).orElseThrow();
             bindings.add(new VersionBinding(manifest, versions.assignNextVersion(tablet, manifest.rowCount())));
             placements.add(tablet.getPlacement());
+            touchedTablets.add(tablet);
         }
+        history.addChange(touchedTablets);
         long sequenceNumber = sequenceNumbers.incrementAndGet();
         records.putValue(
                 sequenceNumber, new BindingRecord(sequenceNumber, store.getLogIndex(), transactionId, bindings));

@@ -9,15 +9,21 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeRangeSet;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.protocol.twophase.TwoPhaseState;
@@ -33,6 +39,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +106,26 @@ public final class OpenTransactions {
         return transactionId.value() <= ids.getLastId()
                 && !transactions.containsKey(transactionId)
                 && !ids.isReserved(transactionId);
+    }
+
+    /// Returns a set with every transaction that has committed to the table, and none that can still do so.
+    public TransactionSet getClosedIds(TableId tableId) {
+        RangeSet<Long> closedIds = TreeRangeSet.create(List.of(Range.closedOpen(0L, ids.getLastId() + 1)));
+        LongStream openIds = transactions.values().stream()
+                .filter(transaction -> transaction.request().tableId().equals(tableId))
+                .mapToLong(transaction -> transaction.id().value());
+        LongStream.concat(openIds, ids.streamReservedIds())
+                .forEach(id -> closedIds.remove(Range.closedOpen(id, id + 1)));
+        return TransactionSet.of(closedIds);
+    }
+
+    /// Returns an ID for a command that commits `label` by itself. Throws `LABEL_IN_USE` if a load is using it.
+    public TransactionId allocateClosedId(DatabaseId databaseId, Label label) {
+        if (!copyAttempts(databaseId, label).isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.LABEL_IN_USE, "Label '%s' is in use by a running load".formatted(label));
+        }
+        return ids.allocateId();
     }
 
     /// Returns an ID below which all are closed, other than those that `isExempt` accepts.

@@ -16,12 +16,15 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.correction.ScanLabels;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.TransactionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /// The full records of closed transactions, on disk only. Confined to the event loop.
@@ -42,7 +45,7 @@ public final class TransactionHistory {
 
     /// Deletes the records with IDs up to `throughId`, which were all closed before this command was planned.
     @TypeId(208)
-    record ExpireHistory(long throughId) implements Command<Empty> {}
+    record ExpireHistory(long throughId, long maxCloseLogTimeMillis) implements Command<Empty> {}
 
     /// Ends the retention period of closed two-phase transactions.
     @TypeId(164)
@@ -67,6 +70,9 @@ public final class TransactionHistory {
     private final StoredCounter expiredThroughId;
     private final StoredCounter expiredCloseTime;
 
+    /// No record that closed after this log time has expired. It is 0 until the first expiry at feature level 2.
+    private final StoredCounter expiryLogTime;
+
     public TransactionHistory(
             StateStore store, HandlerRegistry handlers, OpenTransactions openTransactions, LabelTable labels) {
         this.labels = labels;
@@ -77,6 +83,7 @@ public final class TransactionHistory {
         twoPhaseClosures = store.openMap(RecordType.TWO_PHASE_EXPIRY, Closure.class);
         expiredThroughId = store.openCounter("expiredTransactionId");
         expiredCloseTime = store.openCounter("expiredTwoPhaseCloseTime");
+        expiryLogTime = store.openCounter("historyExpiryLogTime");
         openTransactions.addCloseListener(this::addRecord);
         handlers.addInternalCommand(ExpireHistory.class, this::expireRecords);
         handlers.addInternalCommand(
@@ -110,7 +117,7 @@ public final class TransactionHistory {
         });
         return expiredIds.isEmpty()
                 ? List.of()
-                : List.of(new ExpireHistory(expiredIds.getLast().value()));
+                : List.of(new ExpireHistory(expiredIds.getLast().value(), maxCloseLogTimeMillis));
     }
 
     Optional<TransactionRecord> findRecord(TransactionId transactionId) {
@@ -164,10 +171,34 @@ public final class TransactionHistory {
                 .map(transactionId -> findRecord(transactionId).orElseThrow());
     }
 
+    /// Returns the next records in label order.
+    public List<TransactionRecord> readPage(ScanLabels request, int limit) {
+        byte[] prefix = createIndexPrefix(request.databaseId(), request.labelPrefix());
+        byte[] fromKey = Optional.ofNullable(request.after())
+                .flatMap(TransactionHistory::findIndexKey)
+                .map(key -> Bytes.concat(key, new byte[1]))
+                .orElse(prefix);
+        return scanIndex(prefix, fromKey, limit).stream()
+                .map(transactionId -> findRecord(transactionId).orElseThrow())
+                .toList();
+    }
+
+    /// Returns a log time after which no expired record had closed, if any record has expired.
+    public OptionalLong findExpiryLogTime() {
+        if (expiredThroughId.getValue() == 0) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(expiryLogTime.getValue() == 0 ? store.getLogTimeMillis() : expiryLogTime.getValue());
+    }
+
     private List<TransactionId> scanIndex(DatabaseId databaseId, String labelPrefix, int limit) {
         byte[] prefix = createIndexPrefix(databaseId, labelPrefix);
+        return scanIndex(prefix, prefix, limit);
+    }
+
+    private List<TransactionId> scanIndex(byte[] prefix, byte[] fromKey, int limit) {
         var transactionIds = new ArrayList<TransactionId>();
-        labelIndex.scanEntries(prefix, (key, transactionId) -> {
+        labelIndex.scanEntries(fromKey, (key, transactionId) -> {
             if (!Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
                 return false;
             }
@@ -195,6 +226,9 @@ public final class TransactionHistory {
             return true;
         });
         expiredThroughId.advanceTo(command.throughId());
+        if (store.getFeatureLevel() >= FeatureLevel.LEVEL_2) {
+            expiryLogTime.advanceTo(command.maxCloseLogTimeMillis());
+        }
     }
 
     private void expireTwoPhaseRecord(TransactionId id) {

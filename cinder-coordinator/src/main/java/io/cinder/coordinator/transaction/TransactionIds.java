@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /// Allocates transaction IDs, singly or as ranges that are reserved for deferred begins. Confined to the event loop.
 final class TransactionIds {
@@ -77,6 +78,13 @@ final class TransactionIds {
         return entry != null
                 && isCurrent(entry.getValue())
                 && entry.getValue().unusedOffsets().get(Ints.saturatedCast(id.value() - entry.getKey()));
+    }
+
+    LongStream streamReservedIds() {
+        return reservationsByFirstId.values().stream()
+                .filter(this::isCurrent)
+                .flatMapToLong(reservation ->
+                        reservation.unusedOffsets().stream().mapToLong(offset -> reservation.firstId() + offset));
     }
 
     /// Marks a reserved ID as used, and returns the log index of its reservation.

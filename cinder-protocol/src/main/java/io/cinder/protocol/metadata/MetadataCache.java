@@ -59,7 +59,12 @@ record MetadataCache(
             TableDescriptor descriptor = newCatalog.findTable(delta.tableId()).orElseThrow();
             newTables.put(
                     delta.tableId(),
-                    new TableSnapshot(descriptor, response.logIndex(), delta.layoutVersion(), mergePartitions(delta)));
+                    new TableSnapshot(
+                            descriptor,
+                            response.logIndex(),
+                            delta.layoutVersion(),
+                            mergePartitions(delta),
+                            mergeRemovals(delta)));
         }
         return new MetadataCache(
                 response.logIndex(),
@@ -88,6 +93,11 @@ record MetadataCache(
         var merged = new TreeMap<>(nodes);
         changedNodes.forEach(node -> merged.put(node.getId(), node));
         return ImmutableMap.copyOf(merged);
+    }
+
+    private List<RowRemoval> mergeRemovals(ReadSnapshot.TableDelta delta) {
+        TableSnapshot base = tables.get(delta.tableId());
+        return Objects.requireNonNullElse(delta.removals(), base == null ? List.of() : base.removals());
     }
 
     private NavigableMap<Long, PartitionSnapshot> mergePartitions(ReadSnapshot.TableDelta delta) {

@@ -28,11 +28,13 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
             int epoch) {}
 
     /// @param remainingPartitionIds every current partition; null if none was removed since the caller's copy
+    /// @param removals all of them; null if unchanged
     public record TableDelta(
             TableId tableId,
             long layoutVersion,
             @Nullable List<PartitionId> remainingPartitionIds,
-            List<PartitionDelta> changedPartitions) {}
+            List<PartitionDelta> changedPartitions,
+            @Nullable List<RowRemoval> removals) {}
 
     /// @param descriptor null if only the versions changed
     public record PartitionDelta(

@@ -1,13 +1,16 @@
 package io.cinder.protocol.metadata;
 
+import java.util.List;
 import java.util.NavigableMap;
 
 /// A table at one log index.
 ///
 /// @param layoutVersion the log index of the last change to the table's schema, partitions or placement
 /// @param partitions by partition key
+/// @param removals the rows of those versions that every scan must skip
 public record TableSnapshot(
         TableDescriptor descriptor,
         long logIndex,
         long layoutVersion,
-        NavigableMap<Long, PartitionSnapshot> partitions) {}
+        NavigableMap<Long, PartitionSnapshot> partitions,
+        List<RowRemoval> removals) {}

@@ -34,6 +34,7 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
 import io.cinder.query.routing.TabletSelector;
+import io.cinder.query.scan.RemovedRowScanner;
 import io.cinder.query.scan.ScanService;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
@@ -42,6 +43,7 @@ import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.NormalizedQuery;
 import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.SourceTable;
+import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -73,6 +75,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final QueryMemoryPool memoryPool;
     private final QueryAdmission admission;
     private final ScanRouter router;
+    private final AsOfResolver asOfResolver;
     private final Histogram durations;
     private final SystemTableRegistry systemTables = new SystemTableRegistry();
     private final PlanCache plans = new PlanCache(systemTables);
@@ -82,6 +85,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             NodeContext node, ReplicaReader replicas, QueryConfig config, PrometheusRegistry registry) {
         environment = node.environment();
         metadata = node.metadata();
+        asOfResolver = new AsOfResolver(node);
         MemoryPool share = environment.memory().getPool(MemoryShare.QUERY);
         long totalBytes = config.maxTotalMemoryBytes();
         memoryPool = new QueryMemoryPool(
@@ -122,6 +126,10 @@ public final class DistributedQueryEngine implements QueryEngine {
         return router;
     }
 
+    public RemovedRowFinder getRemovedRowFinder() {
+        return new RemovedRowScanner(memoryPool);
+    }
+
     @Override
     public void registerSystemTable(SystemTable table) {
         systemTables.registerTable(table);
@@ -153,7 +161,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
         PlanNode root = createPhysicalPlan(
                 query,
-                resolved.plan(),
+                resolved,
                 session,
                 deadline,
                 gather -> selectTablets.apply(gather).size());
@@ -196,10 +204,14 @@ public final class DistributedQueryEngine implements QueryEngine {
             if (descriptors.equals(findDescriptors(snapshot.catalog(), tables))) {
                 Map<String, TableSnapshot> snapshots = new HashMap<>();
                 for (int index = 0; index < tables.size(); index++) {
-                    snapshots.put(
-                            tables.get(index).getQualifiedName(),
-                            requireNonNull(
-                                    snapshot.tables().get(descriptors.get(index).id())));
+                    TableSnapshot table = requireNonNull(
+                            snapshot.tables().get(descriptors.get(index).id()));
+                    Integer asOfIndex = tables.get(index).asOfIndex();
+                    if (asOfIndex != null) {
+                        table = asOfResolver.readSnapshot(
+                                table, query.asOfClauses().get(asOfIndex), session.timeZone(), deadline);
+                    }
+                    snapshots.put(tables.get(index).getQualifiedName(), table);
                 }
                 return new ResolvedQuery(planned.plan(), snapshot.logIndex(), snapshots);
             }
@@ -253,10 +265,11 @@ public final class DistributedQueryEngine implements QueryEngine {
 
     private PlanNode createPhysicalPlan(
             NormalizedQuery query,
-            LogicalPlan plan,
+            ResolvedQuery resolved,
             QuerySession session,
             QueryDeadline deadline,
             ToIntFunction<PlanNode.Gather> countTablets) {
+        LogicalPlan plan = resolved.plan();
         var binder = new ExpressionBinder(
                 session.timeZone(),
                 environment.wallClock().instant(),
@@ -265,8 +278,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         boolean isExact = session.storesResult()
                 && (getStoredTables(plan).isEmpty()
                         || metadata.getCachedCatalog().featureLevel() >= FeatureLevel.LEVEL_2);
-        PlanNode root = new PhysicalPlanner(
-                        binder, query.constants(), systemTables::containsTable, deadline::checkActive)
+        PlanNode root = new PhysicalPlanner(binder, query.constants(), resolved.tables(), deadline::checkActive)
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));

@@ -3,6 +3,7 @@ package io.cinder.query.engine;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.plan.OrderKey;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
@@ -16,8 +17,8 @@ import io.cinder.sql.planner.SourceTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptUtil;
@@ -40,8 +41,10 @@ import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /// Turns a cached logical plan and the literals of one query into a typed physical plan.
+///
+/// @param snapshots by qualified name; the other tables are system tables
 record PhysicalPlanner(
-        ExpressionBinder binder, List<Constant> constants, Predicate<SourceTable> isSystemTable, Runnable checkActive) {
+        ExpressionBinder binder, List<Constant> constants, Map<String, TableSnapshot> snapshots, Runnable checkActive) {
     /// @param storedColumns the outputs of `node` that are stored unchanged, and are therefore computed exactly
     PlanNode translateNode(RelNode node, ImmutableBitSet storedColumns) {
         ImmutableBitSet storedInputs = StoredColumns.findInputColumns(node, storedColumns);
@@ -91,9 +94,10 @@ record PhysicalPlanner(
     }
 
     private PlanNode translateScan(SourceTable table) {
-        return isSystemTable.test(table)
+        TableSnapshot snapshot = snapshots.get(table.getQualifiedName());
+        return snapshot == null
                 ? new PlanNode.SystemScan(table.getQualifiedName(), table.columns(), List.of())
-                : Pushdown.scanTable(table.getQualifiedName(), table.columns());
+                : Pushdown.scanTable(table.getQualifiedName(), table.columns(), snapshot);
     }
 
     private static List<Expression> translateCondition(RexTranslator expressions, RexNode condition) {

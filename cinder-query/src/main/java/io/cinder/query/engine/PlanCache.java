@@ -13,6 +13,7 @@ import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.query.QuerySession;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.planner.AsOfClause;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.NormalizedQuery;
@@ -78,10 +79,15 @@ final class PlanCache {
                 .collect(Collectors.toMap(DatabaseDescriptor::id, DatabaseDescriptor::name));
         List<SourceTable> tables = new ArrayList<>(systemTables.listTables());
         for (TableDescriptor table : catalog.tables()) {
+            String databaseName = requireNonNull(databaseNames.get(table.databaseId()));
             List<Column> columns = Stream.concat(table.getSchema().columns().stream(), hiddenColumns.stream())
                     .toList();
-            tables.add(
-                    new SourceTable(requireNonNull(databaseNames.get(table.databaseId())), table.getName(), columns));
+            tables.add(new SourceTable(databaseName, table.getName(), columns));
+            for (AsOfClause clause : query.asOfClauses()) {
+                if (clause.tableName().equalsIgnoreCase(table.getName())) {
+                    tables.add(new SourceTable(databaseName, table.getName(), columns, clause.index()));
+                }
+            }
         }
         return tables;
     }

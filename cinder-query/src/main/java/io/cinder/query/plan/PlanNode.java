@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.sql.expression.Expression;
 import java.util.List;
 import java.util.Optional;
@@ -13,9 +14,12 @@ import java.util.stream.Stream;
 public sealed interface PlanNode {
     long NO_LIMIT = Long.MAX_VALUE;
 
-    /// The rows of local tablets for which all `conditions` are true.
+    /// The rows of local tablets for which all `conditions` are true, except for those of `removals`.
+    ///
+    /// @param snapshotIndex the log index of the snapshot that has `removals`
     @TypeId(1)
-    record TabletScan(List<Column> columns, List<Expression> conditions) implements PlanNode {
+    record TabletScan(List<Column> columns, List<Expression> conditions, List<RowRemoval> removals, long snapshotIndex)
+            implements PlanNode {
         /// The hidden column with the transaction that loaded each row.
         public static final Column TRANSACTION_COLUMN = new Column(-2, "_txn_id", DataType.BIGINT, false);
 

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.plan.PlanNode.Gather;
 import io.cinder.query.plan.PlanNode.Project;
 import io.cinder.query.plan.PlanNode.TabletScan;
@@ -31,8 +32,8 @@ public final class Pushdown {
 
     private Pushdown() {}
 
-    public static PlanNode scanTable(String tableName, List<Column> columns) {
-        var scan = new TabletScan(columns, List.of());
+    public static PlanNode scanTable(String tableName, List<Column> columns, TableSnapshot snapshot) {
+        var scan = new TabletScan(columns, List.of(), snapshot.removals(), snapshot.logIndex());
         return new Gather(tableName, new Project(scan, scan.createReferences()));
     }
 
@@ -41,7 +42,11 @@ public final class Pushdown {
             case Gather(String tableName, Project(TabletScan scan, List<Expression> outputs)) -> {
                 List<Expression> combined = ImmutableList.copyOf(
                         Iterables.concat(scan.conditions(), inlineExpressions(conditions, outputs)));
-                yield new Gather(tableName, new Project(new TabletScan(scan.columns(), combined), outputs));
+                yield new Gather(
+                        tableName,
+                        new Project(
+                                new TabletScan(scan.columns(), combined, scan.removals(), scan.snapshotIndex()),
+                                outputs));
             }
             case Project project ->
                 new Project(
@@ -152,7 +157,10 @@ public final class Pushdown {
         Function<Expression.Reference, Expression> renumber =
                 reference -> new Expression.Reference(usedIndexes.indexOf(reference.columnIndex()), reference.type());
         var pruned = new TabletScan(
-                usedIndexes.stream().map(scan.columns()::get).toList(), replaceReferences(scan.conditions(), renumber));
+                usedIndexes.stream().map(scan.columns()::get).toList(),
+                replaceReferences(scan.conditions(), renumber),
+                scan.removals(),
+                scan.snapshotIndex());
         return new Project(pruned, replaceReferences(outputs, renumber));
     }
 

@@ -1,11 +1,13 @@
 package io.cinder.query.scan;
 
+import com.google.common.collect.Range;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.query.memory.MemoryAccount;
@@ -43,6 +45,7 @@ final class CachedSegment {
 
     private boolean isReleased;
     private volatile @Nullable VersionFilter lastFilter;
+    private volatile @Nullable Range<TransactionId> transactionRange;
 
     private record Bounds(long min, long max) {}
 
@@ -78,6 +81,16 @@ final class CachedSegment {
 
     int getRowGroupCount() {
         return rowGroupCount;
+    }
+
+    /// Returns the lowest and the highest transaction with rows in the segment. The first call blocks.
+    Range<TransactionId> getTransactionRange() {
+        Range<TransactionId> range = transactionRange;
+        if (range == null) {
+            range = segment.readTransactionRange();
+            transactionRange = range;
+        }
+        return range;
     }
 
     VersionFilter getVersionFilter(VersionSet visibleVersions) {

@@ -40,12 +40,13 @@ final class RowGroupReader {
 
     private static final int[] ALL_ROWS = Vectors.createRange(0, Operator.BATCH_ROW_COUNT);
 
-    /// The columns of the scan, and then that of the versions.
+    /// The columns of the scan, those of its removals, and then that of the versions.
     private final List<Column> columns;
     private final int transactionColumnIndex;
     private final List<RangeCondition> rangeConditions = new ArrayList<>();
     private final List<BlockFilter> blockFilters;
     private final List<Evaluator> otherConditions;
+    private final @Nullable RemovalFilter removalFilter;
     private final MemoryAccount chunkMemory;
     private final ColumnBatch batch;
     private final LongVector versions = new LongVector(DataType.BIGINT, 0);
@@ -63,13 +64,18 @@ final class RowGroupReader {
         columns = new ArrayList<>(scan.columns());
         transactionColumnIndex = columns.indexOf(PlanNode.TabletScan.TRANSACTION_COLUMN);
         Collections.replaceAll(columns, PlanNode.TabletScan.TRANSACTION_COLUMN, Segment.VERSION_COLUMN);
+        removalFilter = scan.removals().isEmpty() ? null : new RemovalFilter(scan.removals(), context);
+        if (removalFilter != null) {
+            columns.addAll(removalFilter.listColumns());
+        }
         columns.add(Segment.VERSION_COLUMN);
         List<Expression> others = new ArrayList<>();
         for (Expression condition : scan.conditions()) {
             RangeCondition.convertCondition(condition, scan.columns())
                     .ifPresentOrElse(rangeConditions::add, () -> others.add(condition));
         }
-        blockFilters = BlockFilter.createFilters(new PlanNode.TabletScan(scan.columns(), others));
+        blockFilters = BlockFilter.createFilters(
+                new PlanNode.TabletScan(scan.columns(), others, scan.removals(), scan.snapshotIndex()));
         otherConditions = context.compileExpressions(others);
         chunkMemory = context.memory().openChild();
         batch = ColumnBatch.create(scan.getTypes(), 0);
@@ -149,7 +155,7 @@ final class RowGroupReader {
             batchStartRow = Math.max(startRow, firstBlock * Segment.BLOCK_ROW_COUNT);
             batchEndRow = Math.min(endRow, endBlock * Segment.BLOCK_ROW_COUNT);
             decodedColumns.clear();
-            return decodeSelectedRows(selectVisibleRows(applyRangeConditions(firstBlock, endBlock)));
+            return decodeSelectedRows(skipRemovedRows(selectVisibleRows(applyRangeConditions(firstBlock, endBlock))));
         }
 
         private int applyRangeConditions(int firstBlock, int endBlock) {
@@ -178,6 +184,18 @@ final class RowGroupReader {
             }
             decodeBatchRows(columns.size() - 1, versions);
             return filter.selectRows(versions.getValues(), selectedRows, selectedCount);
+        }
+
+        private int skipRemovedRows(int selectedCount) {
+            if (removalFilter == null || selectedCount == 0) {
+                return selectedCount;
+            }
+            return removalFilter.selectRows(
+                    rowGroup.segment().getSegment(),
+                    rowGroup.segment().getTransactionRange(),
+                    (column, target) -> decodeBatchRows(columns.indexOf(column), target),
+                    selectedRows,
+                    selectedCount);
         }
 
         private ColumnBatch decodeSelectedRows(int selectedCount) {

@@ -1,9 +1,12 @@
 package io.cinder.query.scan;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SnapshotPositions;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +16,12 @@ import java.util.concurrent.ConcurrentHashMap;
 /// Excludes row groups by a segment's key bounds and hash index, without reading a chunk. Thread-safe.
 final class RowGroupSelector {
     private final PlanNode.TabletScan scan;
+    private final long snapshotPosition;
     private final List<KeyRange> ranges;
     private final Map<List<Integer>, Optional<long[]>> hashesByColumnIds = new ConcurrentHashMap<>();
 
-    RowGroupSelector(PlanNode.TabletScan scan) {
+    RowGroupSelector(PlanNode.TabletScan scan, int clusterEpoch) {
+        snapshotPosition = SnapshotPositions.computePosition(clusterEpoch, scan.snapshotIndex());
         this.scan = scan;
         ranges = scan.columns().stream()
                 .flatMap(column -> scan.findRange(column.id()).stream()
@@ -26,6 +31,12 @@ final class RowGroupSelector {
 
     /// Returns the row groups that may have rows for the scan. It blocks.
     BitSet selectRowGroups(Segment segment, ScanRequest.TabletVersion tablet) {
+        if (segment.getMinSnapshot() > snapshotPosition) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "A purge has erased rows of snapshot=%d from tabletId=%s"
+                            .formatted(scan.snapshotIndex(), tablet.tabletId()));
+        }
         if (tablet.excludesOwnBucket() && segment.hasOnlyTabletBucket()) {
             return new BitSet();
         }

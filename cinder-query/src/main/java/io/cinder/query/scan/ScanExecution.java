@@ -74,7 +74,9 @@ final class ScanExecution {
                 .thenCompose(_ -> {
                     checkOpen();
                     rowGroups = new RowGroupQueue(
-                            tablets, cache, new RowGroupSelector(PlanNode.Gather.findScan(request.fragment())));
+                            tablets,
+                            cache,
+                            new RowGroupSelector(PlanNode.Gather.findScan(request.fragment()), request.clusterEpoch()));
                     tasks.add(createTask());
                     return computePage(request.maxPageBytes());
                 });

@@ -29,6 +29,13 @@ public final class CoordinatorOptions extends ServerOptions {
                     "Replicas moving to one node at once. Decommissioning uses half, and balancing a quarter. Default: ${DEFAULT-VALUE}.")
     int maxIncomingReplicas = CoordinatorConfig.DEFAULT.maxIncomingReplicasPerNode();
 
+    @Option(
+            names = "--snapshot-retention-seconds",
+            paramLabel = "SECONDS",
+            description = "How long queries can read an earlier snapshot. Default: ${DEFAULT-VALUE}.")
+    int snapshotRetentionSeconds =
+            Math.toIntExact(CoordinatorConfig.DEFAULT.snapshotRetention().toSeconds());
+
     public CoordinatorOptions() {
         super(/* httpPort= */ 8030, /* internalPort= */ 9010);
     }
@@ -40,6 +47,8 @@ public final class CoordinatorOptions extends ServerOptions {
                 replacementDelaySeconds,
                 removalDelaySeconds);
         checkArgument(maxIncomingReplicas > 0, "max-incoming-replicas=%s is not positive", maxIncomingReplicas);
+        checkArgument(
+                snapshotRetentionSeconds >= 0, "snapshot-retention-seconds=%s is negative", snapshotRetentionSeconds);
         CoordinatorConfig defaults = CoordinatorConfig.DEFAULT;
         return new CoordinatorConfig(
                 defaults.taskInterval(),
@@ -48,6 +57,7 @@ public final class CoordinatorOptions extends ServerOptions {
                 maxIncomingReplicas,
                 Duration.ofSeconds(removalDelaySeconds),
                 defaults.historyRetention(),
+                Duration.ofSeconds(snapshotRetentionSeconds),
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize());
     }

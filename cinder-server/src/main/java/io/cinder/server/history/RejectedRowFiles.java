@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /// Stores the newest attempt with rejected rows of each recent label, in `rejected-rows/<transactionId>-<labelHash>`.
 /// One thread at a time may use it, and every call blocks.
@@ -65,7 +67,24 @@ final class RejectedRowFiles {
 
     Optional<Attempt> findAttempt(String databaseName, String label) throws IOException {
         String path = pathByLabelHash.get(hashLabel(databaseName, label));
-        if (path == null || !disk.exists(path)) {
+        return path == null ? Optional.empty() : readAttempt(path);
+    }
+
+    /// Durably deletes the attempts that satisfy `filter`, and torn files, whose table is unknown.
+    void deleteAttempts(Predicate<Attempt> filter) throws IOException {
+        for (Map.Entry<String, String> entry : Map.copyOf(pathByLabelHash).entrySet()) {
+            if (readAttempt(entry.getValue()).map(filter::test).orElse(true)) {
+                disk.delete(entry.getValue());
+                pathByLabelHash.remove(entry.getKey());
+            }
+        }
+        if (disk.exists(DIRECTORY)) {
+            disk.syncDirectory(DIRECTORY);
+        }
+    }
+
+    private Optional<Attempt> readAttempt(String path) throws IOException {
+        if (!disk.exists(path)) {
             return Optional.empty();
         }
         try (DiskFile file = disk.openFile(path)) {

@@ -10,6 +10,7 @@ import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.NodeResponses;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.http.HttpExchange;
@@ -75,11 +76,19 @@ public final class RejectedRowLog {
 
     record FoundAttempts(List<Attempt> attempts) {}
 
+    @TypeId(351)
+    public record DeleteAttempts(String databaseName, String tableName) implements Request<Empty> {}
+
     /// Lists the stored files, so the event loop must not call this.
     public RejectedRowLog(NodeContext node) throws IOException {
         this.node = node;
         files = new RejectedRowFiles(node.environment().disk(), MAX_LABEL_COUNT);
         Scheduler scheduler = node.environment().scheduler();
+        scheduler.execute(() -> node.rpc()
+                .registerHandler(
+                        DeleteAttempts.class,
+                        request -> CompletableFuture.supplyAsync(() -> deleteAttempts(request), fileThread)
+                                .whenCompleteAsync((_, _) -> {}, scheduler)));
         scheduler.execute(() -> node.rpc()
                 .registerHandler(
                         FindAttempts.class,
@@ -126,6 +135,16 @@ public final class RejectedRowLog {
                     attempt.label(),
                     attempt.txnId(),
                     failure.toString());
+        }
+    }
+
+    private Empty deleteAttempts(DeleteAttempts request) {
+        try {
+            files.deleteAttempts(attempt -> attempt.database().equalsIgnoreCase(request.databaseName())
+                    && attempt.table().equalsIgnoreCase(request.tableName()));
+            return Empty.INSTANCE;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 

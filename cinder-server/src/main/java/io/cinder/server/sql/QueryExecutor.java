@@ -45,7 +45,16 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     /// Returns the value of a scalar expression that is stored, or empty for NULL.
     public Optional<Object> evaluateExpression(String expression, StatementContext context) {
-        try (QueryResult result = startQuery("SELECT (" + expression + ") AS `value`", context, true)) {
+        return readFirstValue(startQuery("SELECT (" + expression + ") AS `value`", context, true));
+    }
+
+    /// Returns the first value of a query that has a row, or empty for NULL.
+    public Optional<Object> evaluateQuery(String sql, StatementContext context) {
+        return readFirstValue(startQuery(sql, context, false));
+    }
+
+    private static Optional<Object> readFirstValue(QueryResult result) {
+        try (result) {
             return Optional.ofNullable(new QueryRows(result, 1).next().getFirst());
         }
     }

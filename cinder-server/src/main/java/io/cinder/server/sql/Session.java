@@ -98,7 +98,7 @@ public final class Session {
         return transactionBegun;
     }
 
-    void recordWrite() {
+    public void recordWrite() {
         wroteInTransaction = !variables.isAutocommit();
     }
 

@@ -72,6 +72,7 @@ record ClusterSettings(
                 /* maxIncomingReplicasPerNode= */ random.nextInt(1, 8),
                 /* tabletRemovalDelay= */ Duration.ofMillis(random.nextInt(3000)),
                 /* historyRetention= */ Duration.ofSeconds(random.nextInt(5, 60)),
+                /* snapshotRetention= */ Duration.ofSeconds(12),
                 /* publishFeedBytes= */ random.nextBoolean() ? random.nextInt(1_200, 12_000) : 2_400_000,
                 random.nextInt(8, 100));
     }

@@ -5,6 +5,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /// A deliberate bug. It exists only as a patch that is applied while classes load, so no release can contain it.
 public enum Defect {
@@ -16,6 +17,9 @@ public enum Defect {
     READ_ACROSS_GAP,
     /// A node starts every push at once.
     NO_ADMISSION,
+    /// A `DELETE` also affects later loads whose transaction IDs were reserved before it.
+    DELETE_RESERVED_IDS,
+
     /// The segment log acknowledges without a sync.
     NO_FSYNC;
 
@@ -56,6 +60,13 @@ public enum Defect {
                         "io.cinder.load.admission.LoadAdmission$Ticket",
                         ClassPatch.replaceCalls(
                                 "computeCost", (code, _) -> code.pop2().pop().lconst_0()));
+            case DELETE_RESERVED_IDS ->
+                Map.of(
+                        "io.cinder.coordinator.transaction.TransactionIds",
+                        ClassPatch.replaceResult("streamReservedIds", code -> {
+                            ClassDesc stream = ClassDesc.of(LongStream.class.getName());
+                            code.invokestatic(stream, "empty", MethodTypeDesc.of(stream), /* isInterface= */ true);
+                        }));
             case NO_FSYNC ->
                 Map.of("io.cinder.storage.log.SegmentLog", ClassPatch.replaceCalls("sync", (code, _) -> code.pop()));
         };

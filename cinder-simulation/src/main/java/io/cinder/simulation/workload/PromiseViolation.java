@@ -11,6 +11,7 @@ public final class PromiseViolation extends AssertionError {
         NO_STALL,
         BOUNDED,
         EXACT,
+        CORRECTED,
         PROGRESS,
         TRUE_ANSWER
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /// Reads all rows of a table snapshot as a query does, with replica selection, hedging and retries.
 final class RoutedScan {
@@ -24,15 +25,16 @@ final class RoutedScan {
     private RoutedScan() {}
 
     /// Runs on the event loop of the query's node.
-    static CompletableFuture<List<Payload.Row>> scanTable(NodeServices node, TableSnapshot table) {
+    static CompletableFuture<List<Payload.Row>> scanTable(
+            NodeServices node, TableSnapshot table, @Nullable Integer replicaNumber) {
         TableSchema schema = table.descriptor().getSchema();
         MemoryPool pool = node.context().environment().memory().getPool(MemoryShare.QUERY);
-        var plan = new PlanNode.TabletScan(schema.columns(), List.of());
+        var plan = new PlanNode.TabletScan(schema.columns(), List.of(), table.removals(), table.logIndex());
         DistributedScan scan = node.engine()
                 .getScanRouter()
                 .startScan(
                         plan,
-                        TabletSelector.selectTablets(table, plan, null),
+                        TabletSelector.selectTablets(table, plan, replicaNumber),
                         TIMEOUT,
                         new QueryMemoryPool(pool, pool.getLimitBytes()).openAccount("a routed scan"));
         return readPages(scan, schema, new ArrayList<>()).whenComplete((_, _) -> scan.close());

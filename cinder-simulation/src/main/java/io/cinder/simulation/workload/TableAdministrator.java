@@ -156,7 +156,7 @@ final class TableAdministrator {
         return cluster.callLeader(command).thenRun(() -> table.model().finishRemoval(removal));
     }
 
-    private CompletableFuture<Table> createTable() {
+    CompletableFuture<Table> createTable() {
         String name = "sales_" + ++createdTableCount;
         boolean partitioned = random.nextBoolean();
         var schema = new TableSchema(

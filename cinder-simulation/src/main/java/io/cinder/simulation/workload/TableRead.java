@@ -70,8 +70,8 @@ final class TableRead {
     }
 
     CompletableFuture<Optional<String>> readThroughRouter() {
-        return takeSnapshot(snapshot ->
-                continueWith(queryNode.submitRequest(node -> RoutedScan.scanTable(node, snapshot)), this::checkRows));
+        return takeSnapshot(snapshot -> continueWith(
+                queryNode.submitRequest(node -> RoutedScan.scanTable(node, snapshot, null)), this::checkRows));
     }
 
     private void checkRows(List<Payload.Row> tableRows) {

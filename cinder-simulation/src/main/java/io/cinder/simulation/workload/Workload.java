@@ -40,6 +40,7 @@ public final class Workload {
     private final Optional<FileLoadClient> fileLoads;
     private final Optional<SimulatedTopic> topic;
     private Optional<RoutineLoadClient> routineLoad = Optional.empty();
+    private Optional<CorrectionClient> corrections = Optional.empty();
     private int stopCount;
     private int runningOperationCount;
     private int labelCount;
@@ -59,6 +60,9 @@ public final class Workload {
     public void createTables() {
         Simulation simulation = cluster.getSimulation();
         simulation.await(administrator.createDatabase());
+        if (random.nextInt(3) == 0) {
+            corrections = Optional.of(createCorrectionClient());
+        }
         if (topic.isPresent()) {
             var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
             var client = new RoutineLoadClient(
@@ -81,6 +85,10 @@ public final class Workload {
             repeatOperation(800, this::loadInTwoPhases);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
+        corrections.ifPresent(client -> {
+            repeatOperation(600, client::runRandomStep);
+            repeatOperation(600, client::readRandomSnapshot);
+        });
         fileLoads.ifPresent(client -> repeatOperation(
                 3_000,
                 () -> random.nextInt(5) == 0
@@ -104,6 +112,7 @@ public final class Workload {
     /// Continues with what a recovery of the coordinators kept. Gateways then repeat payloads that it may have lost.
     public void adoptRecoveredState() {
         administrator.adoptRecoveredState();
+        corrections = corrections.map(_ -> createCorrectionClient());
         TableModel kept = administrator.getTables().getFirst().model();
         sentPayloads.removeIf(sent -> !sent.table().getName().equals(kept.getName()));
         sentPayloads
@@ -115,6 +124,10 @@ public final class Workload {
 
     public Optional<String> findRoutineLoadBacklog() {
         return routineLoad.flatMap(RoutineLoadClient::findBacklog);
+    }
+
+    public Optional<String> findUnerasedRows() {
+        return corrections.flatMap(CorrectionClient::findUnerasedRows);
     }
 
     public int getRunningOperationCount() {
@@ -174,6 +187,10 @@ public final class Workload {
     static void failSimulation(CinderException failure) {
         throw new AssertionError(
                 "A client got the unexpected code=%s: %s".formatted(failure.getCode(), failure.getMessage()), failure);
+    }
+
+    private CorrectionClient createCorrectionClient() {
+        return new CorrectionClient(cluster, cluster.getSimulation().await(administrator.createTable()));
     }
 
     private NodeId chooseRunningReplica(TabletDescriptor tablet, int replicaNumber) {

@@ -26,7 +26,8 @@ public final class ExpressionParser {
                 text,
                 expression.tokens(),
                 "SELECT (%s), TRUE FROM `%s`".formatted(expression.text(), TABLE_NAME),
-                expression.constants());
+                expression.constants(),
+                List.of());
         RelNode root = LogicalPlanner.planQuery(
                         query,
                         TABLE_NAME,

@@ -148,7 +148,7 @@ public final class LogicalPlanner {
         Map<String, CalciteSchema> schemas = new HashMap<>();
         for (SourceTable table : tables) {
             schemas.computeIfAbsent(table.databaseName(), name -> root.add(name, new AbstractSchema()))
-                    .add(table.name(), table.createCalciteTable());
+                    .add(table.getCalciteName(), table.createCalciteTable());
         }
         return new CalciteCatalogReader(
                 root,

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param text has one line per token; equal for queries that differ only in literals, so it is the key of a plan
 /// @param constants the literals and parameters, by the index with which `text` refers to them
-public record NormalizedQuery(String sql, List<Token> tokens, String text, List<Expression.Constant> constants) {
+public record NormalizedQuery(
+        String sql,
+        List<Token> tokens,
+        String text,
+        List<Expression.Constant> constants,
+        List<AsOfClause> asOfClauses) {
     private static final Set<String> SELECT_LIST_ENDS =
             Set.of("FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "UNION", "INTERSECT", "EXCEPT");
 
@@ -22,7 +27,7 @@ public record NormalizedQuery(String sql, List<Token> tokens, String text, List<
 
     /// Returns at least one text, also if `sql` is no valid query.
     public static List<String> listSelectItems(String sql) {
-        return new NormalizedQuery(sql, Tokenizer.tokenize(sql), "", List.of()).getSelectItemTexts();
+        return new NormalizedQuery(sql, Tokenizer.tokenize(sql), "", List.of(), List.of()).getSelectItemTexts();
     }
 
     public boolean isExplain() {

@@ -62,6 +62,7 @@ final class QueryNormalizer {
     private final Deque<Scope> scopes = new ArrayDeque<>(List.of(Scope.PLAIN));
     private final Deque<GroupConcatSyntax> groupConcatCalls = new ArrayDeque<>();
     private final List<String> lines = new ArrayList<>();
+    private final List<AsOfClause> asOfClauses = new ArrayList<>();
 
     /// The count of following tokens that the current token's replacement stands for too.
     private int consumedCount;
@@ -78,7 +79,8 @@ final class QueryNormalizer {
             lines.addAll(Collections.nCopies(consumedCount, ""));
             consumedCount = 0;
         }
-        return new NormalizedQuery(sql, tokens, String.join("\n", lines), List.copyOf(constantIndexes.keySet()));
+        return new NormalizedQuery(
+                sql, tokens, String.join("\n", lines), List.copyOf(constantIndexes.keySet()), asOfClauses);
     }
 
     private Token peekToken(int distance) {
@@ -99,6 +101,13 @@ final class QueryNormalizer {
         if (clause != null) {
             return clause;
         }
+        if (token.isIdentifier()
+                && peekToken(1).matches("FOR")
+                && matchesAny(2, "VERSION", "TIME")
+                && matchesAny(3, "AS")
+                && matchesAny(4, "OF")) {
+            return rewriteAsOfClause(token.text());
+        }
         return switch (token.kind()) {
             case WORD -> matchesAny(-1, ".") ? quoteName(token.text()) : rewriteWord(token);
             case QUOTED_IDENTIFIER -> quoteName(token.text());
@@ -109,6 +118,24 @@ final class QueryNormalizer {
             case SYSTEM_VARIABLE -> throw createError("a system variable is not allowed here");
             case END -> "";
         };
+    }
+
+    private String rewriteAsOfClause(String tableName) {
+        Token value = peekToken(5);
+        if (value.kind() != Token.Kind.STRING && value.kind() != Token.Kind.NUMBER) {
+            throw Tokenizer.createSyntaxError(sql, value.startOffset(), "AS OF takes a number or a quoted string");
+        }
+        var clause = new AsOfClause(asOfClauses.size(), tableName, matchesAny(2, "TIME"), value.text());
+        asOfClauses.add(clause);
+        Token next = peekToken(6);
+        boolean hasAlias = next.matches("AS")
+                || next.kind() == Token.Kind.QUOTED_IDENTIFIER
+                || (next.kind() == Token.Kind.WORD && !isKeyword(next.text().toUpperCase(Locale.ROOT), 6));
+        // No query without this clause has the comment, so none shares the cached plan.
+        return consumeTokens(
+                5,
+                "/* AS OF */ " + SqlText.quoteIdentifier(AsOfClause.addSuffix(tableName, clause.index()))
+                        + (hasAlias ? "" : " AS " + SqlText.quoteIdentifier(tableName)));
     }
 
     private @Nullable String rewriteGroupConcatClause(Token token) {
@@ -199,7 +226,7 @@ final class QueryNormalizer {
         if (replacement != null) {
             return replacement;
         }
-        return isKeyword(word) ? word : quoteName(token.text());
+        return isKeyword(word, 0) ? word : quoteName(token.text());
     }
 
     private @Nullable String rewriteSpecialSyntax(String word) {
@@ -292,14 +319,14 @@ final class QueryNormalizer {
         return consumeTokens(length, ", " + addConstant(new Constant(null, type)));
     }
 
-    private boolean isKeyword(String word) {
+    private boolean isKeyword(String word, int distance) {
         return switch (word) {
-            case "LEFT", "RIGHT", "FULL" -> matchesAny(1, "JOIN", "OUTER");
-            case "FILTER" -> matchesAny(1, "(");
-            case "OFFSET" -> peekToken(1).kind() == Token.Kind.NUMBER;
-            case "CURRENT" -> matchesAny(1, "ROW");
-            case "NULLS" -> matchesAny(1, "FIRST", "LAST");
-            case "FIRST", "LAST" -> matchesAny(-1, "NULLS");
+            case "LEFT", "RIGHT", "FULL" -> matchesAny(distance + 1, "JOIN", "OUTER");
+            case "FILTER" -> matchesAny(distance + 1, "(");
+            case "OFFSET" -> peekToken(distance + 1).kind() == Token.Kind.NUMBER;
+            case "CURRENT" -> matchesAny(distance + 1, "ROW");
+            case "NULLS" -> matchesAny(distance + 1, "FIRST", "LAST");
+            case "FIRST", "LAST" -> matchesAny(distance - 1, "NULLS");
             default -> KEYWORDS.contains(word);
         };
     }

@@ -24,6 +24,7 @@ import org.apache.calcite.sql.validate.SqlMonotonicity;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.kafka.clients.admin.Config;
 import org.jspecify.annotations.Nullable;
 
 /// Adds access checks, hidden columns and numeric conditions to Calcite's validation of one query.
@@ -91,7 +92,7 @@ final class QueryValidator extends SqlValidatorImpl {
             List<String> names = table.getId().names;
             String databaseName = names.size() == 1 ? database : names.getFirst();
             if (databaseName != null) {
-                checkAccess.accept(databaseName, names.get(Math.min(1, names.size() - 1)));
+                checkAccess.accept(databaseName, AsOfClause.removeSuffix(names.get(Math.min(1, names.size() - 1))));
             }
         }
     }

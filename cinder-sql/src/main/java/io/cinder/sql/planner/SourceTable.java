@@ -9,9 +9,20 @@ import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.schema.Wrapper;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
 
 /// A table that a query can name. `*` omits its columns with a negative ID.
-public record SourceTable(String databaseName, String name, List<Column> columns) {
+///
+/// @param asOfIndex the index of the query's [AsOfClause] that selects the snapshot; null for the current one
+public record SourceTable(
+        String databaseName,
+        String name,
+        List<Column> columns,
+        @Nullable Integer asOfIndex) {
+    public SourceTable(String databaseName, String name, List<Column> columns) {
+        this(databaseName, name, columns, null);
+    }
+
     public static SourceTable of(TableScan scan) {
         return of(scan.getTable());
     }
@@ -26,7 +37,11 @@ public record SourceTable(String databaseName, String name, List<Column> columns
     }
 
     public String getQualifiedName() {
-        return databaseName + "." + name;
+        return databaseName + "." + getCalciteName();
+    }
+
+    String getCalciteName() {
+        return asOfIndex == null ? name : AsOfClause.addSuffix(name, asOfIndex);
     }
 
     AbstractTable createCalciteTable() {

@@ -125,6 +125,7 @@ public final class FileReclaimer {
     private boolean isDue(DataFile file, List<DataFile> retainedFiles) {
 
         return file.hasSyncFailed()
+                || file.isPurged()
                 || (file.isReclaimable()
                         && !retainedFiles.contains(file)
                         && file.getTimeSinceLastWrite().compareTo(reclaimDelay) >= 0);

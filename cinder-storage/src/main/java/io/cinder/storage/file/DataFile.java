@@ -41,6 +41,7 @@ public final class DataFile {
     private volatile long lastWriteNanos;
     private volatile boolean syncFailed;
     private volatile boolean missing;
+    private volatile boolean purged;
     private volatile byte @Nullable [] cachedContents;
 
     // These belong to the event loop.
@@ -108,7 +109,17 @@ public final class DataFile {
 
     /// Returns whether the live segments should move to another file. Only the event loop may call this.
     public boolean isReclaimable() {
-        return kind == FileKind.LOG || liveBytes < MIN_LIVE_FRACTION * getSizeBytes();
+        return purged || kind == FileKind.LOG || liveBytes < MIN_LIVE_FRACTION * getSizeBytes();
+    }
+
+    /// Makes the live segments move at once, after which the file is deleted and not recycled.
+    public void markPurged() {
+        purged = true;
+        directory.getFileTable().activateFile(this);
+    }
+
+    public boolean isPurged() {
+        return purged;
     }
 
     /// Returns whether something other than this process has deleted the file.

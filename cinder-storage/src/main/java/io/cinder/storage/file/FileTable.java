@@ -86,6 +86,14 @@ public final class FileTable {
         addFileBytes(file.getSizeBytes());
     }
 
+    void activateFile(DataFile file) {
+        activeFiles.put(file.getNumber(), file);
+        // A worker may be deleting the file.
+        if (!containsFile(file)) {
+            activeFiles.remove(file.getNumber());
+        }
+    }
+
     void removeFile(DataFile file) {
         files.remove(file.getNumber());
         activeFiles.remove(file.getNumber());

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /// Prepares the next log file in advance, from a recycled file if there is one. It belongs to the event loop.
@@ -61,6 +62,7 @@ final class LogFilePool {
         if ((long) recycledFiles.size() * config.logFileBytes() >= config.logCacheBytes()
                 || file.getSizeBytes() != config.logFileBytes()
                 || file.hasSyncFailed()
+                || file.isPurged()
                 || file.isMissing()
                 || isIdle()) {
             return false;
@@ -75,6 +77,24 @@ final class LogFilePool {
     void releaseIdleFiles() {
         if (isIdle()) {
             releaseRecycledFiles();
+        }
+    }
+
+    /// Marks the next file as purged, which may be a recycled one that is getting its new number.
+    CompletableFuture<?> purgeNextFile() {
+        return nextFile == null
+                ? CompletableFuture.allOf()
+                : nextFile.thenAccept(next -> next.file().markPurged()).exceptionally(_ -> null);
+    }
+
+    /// Requires that no [#takeFile] is waiting.
+    void releasePurgedFiles() {
+        if (nextFile != null
+                && nextFile.state() == Future.State.SUCCESS
+                && nextFile.resultNow().file().isPurged()) {
+            nextFile.resultNow().lease().close();
+            nextFile = null;
+            prepareNextFile();
         }
     }
 

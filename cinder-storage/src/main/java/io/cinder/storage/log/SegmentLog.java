@@ -137,6 +137,22 @@ public final class SegmentLog {
         pool.releaseIdleFiles();
     }
 
+    /// Completes once no file that has been offered for reuse can be used again.
+    public CompletableFuture<?> purgeRecycledFiles() {
+        pool.releaseRecycledFiles();
+        return pool.purgeNextFile();
+    }
+
+    /// Gives up the purged files of an idle log. A busy one does so at its next write.
+    public void releasePurgedFiles() {
+        if (!writing) {
+            if (activeFile != null && activeFile.logFile().file().isPurged()) {
+                sealActiveFile();
+            }
+            pool.releasePurgedFiles();
+        }
+    }
+
     private void scheduleWrite() {
         writing = false;
         writingCount = 0;
@@ -164,6 +180,7 @@ public final class SegmentLog {
         }
         if (target == null
                 || isMissing
+                || target.logFile().file().isPurged()
                 || queue.getFirst().sizeBytes() > target.contents().remaining()) {
             sealActiveFile();
             Futures.addCallback(

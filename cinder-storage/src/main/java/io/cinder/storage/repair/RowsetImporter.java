@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 /// runs one worker task at a time.
 final class RowsetImporter {
 
-    private record ImportedRowset(Rowset rowset, List<SegmentVersion> versions) {}
+    private record ImportedRowset(Rowset rowset, List<SegmentVersion> versions, boolean hasErasedRows) {}
 
     private final ReplicaStore replicas;
 
@@ -87,7 +87,7 @@ final class RowsetImporter {
         }
         return copied.thenCompose(_ -> disk.submitTask(workClass, () -> completeRowset(remote, segments)))
                 .thenApply(imported -> {
-                    imported.versions().forEach(this::checkAgainstCommit);
+                    imported.versions().forEach(version -> checkAgainstCommit(version, imported.hasErasedRows()));
                     replicas.installRowset(replica, imported.rowset());
                     return imported.rowset();
                 });
@@ -102,14 +102,18 @@ final class RowsetImporter {
             }
         }
         var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
-        return new ImportedRowset(rowset, rowset.readVersions());
+        return new ImportedRowset(
+                rowset,
+                rowset.readVersions(),
+                rowset.openSegments().stream()
+                        .anyMatch(selection -> selection.segment().getMinSnapshot() > 0));
     }
 
-    private void checkAgainstCommit(SegmentVersion received) {
+    private void checkAgainstCommit(SegmentVersion received, boolean hasErasedRows) {
         VersionBinding expected = replica.findAwaitedPart(received.transactionId());
         if (expected != null
                 && (expected.version() != received.version()
-                        || expected.manifest().rowCount() != received.rowCount())) {
+                        || (!hasErasedRows && expected.manifest().rowCount() != received.rowCount()))) {
             throw new CinderException(
                     ErrorCode.CORRUPT_DATA,
                     "Rows from nodeId=%s do not match their commit: expected=%s, received=%s"

@@ -80,7 +80,7 @@ public final class BatchEncoder {
             TableSchema schema, SortedBatch sorted, PartitionIndexer partitions, List<RowGroup> rowGroups) {
         writer.startSegment();
         rowGroups.forEach(rowGroup -> writer.writeRowGroup(schema, sorted, rowGroup));
-        writer.finishSegment(schema, schema.columns(), List.of());
+        writer.finishSegment(schema, schema.columns(), List.of(), /* minSnapshot= */ 0);
         int from = rowGroups.getFirst().from();
         long group = groups[rowOrder[from]];
         return new EncodedSegment(

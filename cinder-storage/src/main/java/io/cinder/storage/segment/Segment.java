@@ -3,6 +3,8 @@ package io.cinder.storage.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
@@ -93,6 +95,11 @@ public final class Segment {
         return binding == null ? footer.maxVersion() : binding.version();
     }
 
+    /// Returns the first of the [SnapshotPositions] that may read the segment: earlier ones contain erased rows.
+    public long getMinSnapshot() {
+        return footer.minSnapshot();
+    }
+
     /// Returns whether all rows belong to the bucket of the segment's tablet.
     public boolean hasOnlyTabletBucket() {
         return footer.formatVersion() == SegmentFormat.SINGLE_BUCKET_VERSION;
@@ -131,6 +138,10 @@ public final class Segment {
         }
         ByteBuffer bytes = source.readRange(footer.getVersionTableOffset(), length);
         return VersionTable.read(ByteReader.openSection(bytes, 0, length, "version table"));
+    }
+
+    public Range<TransactionId> readTransactionRange() {
+        return Range.encloseAll(Lists.transform(readVersions(), SegmentVersion::transactionId));
     }
 
     /// Returns the bytes that [#readChunk] reads.

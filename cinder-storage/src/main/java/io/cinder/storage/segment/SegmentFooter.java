@@ -23,7 +23,8 @@ record SegmentFooter(
         long maxRowGroupBytes,
         int formatVersion,
         KeyBounds keyBounds,
-        HashKeyIndex hashIndex) {
+        HashKeyIndex hashIndex,
+        long minSnapshot) {
     /// One read covers the trailer and the footer of all but large or very wide segments.
     private static final int TAIL_READ_BYTES = 1024;
 
@@ -46,7 +47,7 @@ record SegmentFooter(
         }
         return parse(
                 ByteReader.openSection(tail, tail.remaining() - requiredLength, trailer.footerLength(), "footer"),
-                trailer.formatVersion());
+                trailer);
     }
 
     /// Returns the position of a column among the chunks of a row group, or -1.
@@ -114,7 +115,9 @@ record SegmentFooter(
         return new Trailer(footerLength, formatVersion);
     }
 
-    private static SegmentFooter parse(ByteReader input, int formatVersion) {
+    private static SegmentFooter parse(ByteReader input, Trailer trailer) {
+        int formatVersion = trailer.formatVersion();
+        int endPosition = input.getPosition() + trailer.footerLength() - SegmentFormat.CHECKSUM_BYTES;
         int[] columnIds = new int[input.readCount()];
         for (int index = 0; index < columnIds.length; index++) {
             columnIds[index] = Math.toIntExact(input.readSignedVarint());
@@ -140,6 +143,7 @@ record SegmentFooter(
                 input.readVarint(),
                 formatVersion,
                 isIndexed ? KeyBounds.read(input) : KeyBounds.NONE,
-                isIndexed ? HashKeyIndex.readDirectory(input, rowCounts.length) : HashKeyIndex.NONE);
+                isIndexed ? HashKeyIndex.readDirectory(input, rowCounts.length) : HashKeyIndex.NONE,
+                input.getPosition() < endPosition ? input.readVarint() : 0);
     }
 }

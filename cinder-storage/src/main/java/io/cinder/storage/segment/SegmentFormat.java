@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
 ///     Footer   := columnCount:varint (columnId:svarint){columnCount}
 ///                 rowGroupCount:varint (rowCount:varint chunkLength:varint{columnCount}){rowGroupCount}
 ///                 versionTableLength:varint minVersion:varint maxVersion:varint nextColumnId:varint
-///                 maxRowGroupBytes:varint KeyBounds IndexDirectory checksum:int32
+///                 maxRowGroupBytes:varint KeyBounds IndexDirectory minSnapshot:varint? checksum:int32
 ///     IndexDirectory := pageCount:varint (columnCount:varint columnId:varint* wordCount:varint{rowGroupCount})?
 ///     Trailer  := footerLength:int32 formatVersion:int32 magic:int32 checksum:int32
 ///

@@ -58,7 +58,11 @@ public final class SegmentMerger {
                 inputs,
                 versions.stream().mapToLong(SegmentVersion::rowCount).sum(),
                 output);
-        finishSegment(schema, columns, versions, output);
+        long minSnapshot = inputs.stream()
+                .mapToLong(input -> input.segment().getMinSnapshot())
+                .max()
+                .orElse(0);
+        finishSegment(schema, columns, versions, minSnapshot, output);
         return versions;
     }
 
@@ -72,7 +76,7 @@ public final class SegmentMerger {
         TableSchema schema = selectOutputSchema(tableSchema, inputs);
         long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
         writeRows(schema, schema.columns(), inputs, rowCount, output);
-        finishSegment(schema, schema.columns(), List.of(), output);
+        finishSegment(schema, schema.columns(), List.of(), /* minSnapshot= */ 0, output);
         return rowCount;
     }
 
@@ -145,7 +149,7 @@ public final class SegmentMerger {
 
     /// Repair can deliver a version before the publish stream delivers the schema change that preceded it. A merge
     /// would then discard the added column as if it had been dropped.
-    private static void checkSchemaIsCurrent(TableSchema schema, Segment segment) {
+    static void checkSchemaIsCurrent(TableSchema schema, Segment segment) {
         if (segment.getNextColumnId() > schema.getNextColumnId()) {
             throw new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE,
@@ -233,9 +237,13 @@ public final class SegmentMerger {
     }
 
     private void finishSegment(
-            TableSchema schema, List<Column> columns, List<SegmentVersion> versions, SegmentOutput output)
+            TableSchema schema,
+            List<Column> columns,
+            List<SegmentVersion> versions,
+            long minSnapshot,
+            SegmentOutput output)
             throws IOException {
-        writer.finishSegment(schema, columns, versions);
+        writer.finishSegment(schema, columns, versions, minSnapshot);
         flushOutput(output);
         if (hasHeldLongStrings) {
             // Idle mergers are pooled, and no budget covers their scratch memory.

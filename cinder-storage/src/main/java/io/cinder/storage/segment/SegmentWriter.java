@@ -84,7 +84,7 @@ final class SegmentWriter {
     }
 
     /// Ends the segment. `versions` is empty for a load segment.
-    void finishSegment(TableSchema schema, List<Column> columns, List<SegmentVersion> versions) {
+    void finishSegment(TableSchema schema, List<Column> columns, List<SegmentVersion> versions, long minSnapshot) {
         int versionTableStart = output.getPosition();
         if (!versions.isEmpty()) {
             VersionTable.write(versions, output);
@@ -110,6 +110,9 @@ final class SegmentWriter {
             output.writeVarint(keyBounds.getPosition());
             output.writeBytes(keyBounds.getBytes(), 0, keyBounds.getPosition());
             index.writeDirectory(output);
+        }
+        if (minSnapshot > 0) {
+            output.writeVarint(minSnapshot);
         }
         output.writeChecksum(footerStart);
 

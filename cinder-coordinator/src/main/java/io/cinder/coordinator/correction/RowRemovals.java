@@ -1,0 +1,174 @@
+package io.cinder.coordinator.correction;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.SnapshotReader;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.core.schema.Column;
+import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.metadata.TransactionSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// The reverts and deletes of each table. Confined to the event loop.
+///
+/// They are part of each snapshot and not of any replica, so one takes effect at its log index, whatever disks hold.
+public final class RowRemovals implements SnapshotReader.RemovalSource {
+    /// A scan evaluates each predicate for each row that was loaded before it.
+    private static final int MAX_DELETE_COUNT = 256;
+
+    private static final RecordCodec<RowRemoval> CODEC = RecordCodec.of(RowRemoval.class);
+
+    /// @param lastPartitionId later partitions have none of the removed rows
+    private record Stored(
+            long sequenceNumber, TableId tableId, long logIndex, long lastPartitionId, RowRemoval removal) {}
+
+    private final StateStore store;
+    private final TabletDirectory tablets;
+    private final VersionHistory history;
+    private final StoredMap<Stored> storedRemovals;
+    private final StoredCounter sequenceNumbers;
+
+    /// Oldest first.
+    private final ListMultimap<TableId, Stored> removalsByTable = ArrayListMultimap.create();
+
+    /// Every node reads the result after each change.
+    private final Map<TableId, List<RowRemoval>> currentRemovalCache = new HashMap<>();
+
+    public RowRemovals(StateStore store, TabletDirectory tablets, VersionHistory history) {
+        this.history = history;
+        this.store = store;
+        this.tablets = tablets;
+        storedRemovals = store.openMap(RecordType.ROW_REMOVAL, Stored.class);
+        sequenceNumbers = store.openCounter("rowRemovalSequenceNumber");
+        storedRemovals.forEachValue(stored -> removalsByTable.put(stored.tableId(), stored));
+        tablets.addDeleteListener(partition -> deleteObsoleteRemovals(partition.getTable()));
+    }
+
+    @Override
+    public @Nullable List<RowRemoval> findChangedRemovals(TableState table, long knownIndex) {
+        List<Stored> removals = removalsByTable.get(table.getId());
+        // An obsolete removal matches no row, so a node may keep it until the next change to the layout.
+        long changeIndex = Math.max(
+                table.getLayoutVersion(),
+                removals.isEmpty() ? 0 : removals.getLast().logIndex());
+        return changeIndex > knownIndex ? getCurrentRemovals(table.getId()) : null;
+    }
+
+    /// Throws if scans need the column to find deleted rows.
+    public void checkColumnDroppable(TableId tableId, Column column) {
+        if (getCurrentRemovals(tableId).stream()
+                .map(RowRemoval::predicate)
+                .filter(Objects::nonNull)
+                .flatMap(predicate -> predicate.columns().stream())
+                .anyMatch(used -> used.id() == column.id())) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot drop column '%s' while a partition from before a DELETE on that column exists"
+                            .formatted(column.name()));
+        }
+    }
+
+    public List<RowRemoval> getCurrentRemovals(TableId tableId) {
+        return removalsByTable.containsKey(tableId)
+                ? currentRemovalCache.computeIfAbsent(tableId, _ -> getRemovalsAt(tableId, Long.MAX_VALUE))
+                : List.of();
+    }
+
+    /// Returns the removals of a snapshot, with all reverts combined in the first.
+    public List<RowRemoval> getRemovalsAt(TableId tableId, long logIndex) {
+        var reverted = new ArrayList<TransactionSet>();
+        var removals = new ArrayList<RowRemoval>();
+        for (Stored stored : removalsByTable.get(tableId)) {
+            if (stored.logIndex() > logIndex) {
+                break;
+            }
+            if (stored.removal().predicate() == null) {
+                reverted.add(stored.removal().transactions());
+            } else {
+                removals.add(stored.removal());
+            }
+        }
+        if (!reverted.isEmpty()) {
+            removals.addFirst(new RowRemoval(TransactionSet.unionOf(reverted), null));
+        }
+        return List.copyOf(removals);
+    }
+
+    /// Returns the log index of the table's last removal up to `logIndex`, or 0.
+    public long getLastRemovalIndex(TableId tableId, long logIndex) {
+        return removalsByTable.get(tableId).stream()
+                .mapToLong(Stored::logIndex)
+                .filter(index -> index <= logIndex)
+                .max()
+                .orElse(0);
+    }
+
+    public void checkCapacity(TableState table, RowRemoval added) {
+        List<RowRemoval> removals = Stream.concat(
+                        removalsByTable.get(table.getId()).stream().map(Stored::removal), Stream.of(added))
+                .toList();
+        long deleteCount =
+                removals.stream().filter(removal -> removal.predicate() != null).count();
+        long sizeBytes = removals.stream()
+                .mapToLong(removal -> CODEC.encode(removal).length)
+                .sum();
+        if (deleteCount > MAX_DELETE_COUNT || sizeBytes > DeleteRows.MAX_REMOVAL_BYTES) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Table '%s' would have deleteCount=%d and removalBytes=%d, but the limits are %d and %d; drop its older partitions, or copy its rows to a new table"
+                            .formatted(
+                                    table.getDescriptor().getName(),
+                                    deleteCount,
+                                    sizeBytes,
+                                    MAX_DELETE_COUNT,
+                                    DeleteRows.MAX_REMOVAL_BYTES));
+        }
+    }
+
+    public void addRemoval(TableState table, RowRemoval removal) {
+        TableId tableId = table.getId();
+        var stored = new Stored(
+                sequenceNumbers.incrementAndGet(), tableId, store.getLogIndex(), tablets.getLastPartitionId(), removal);
+        storedRemovals.putValue(stored.sequenceNumber(), stored);
+        removalsByTable.put(tableId, stored);
+        history.addChange(List.of());
+        currentRemovalCache.remove(tableId);
+        // A table without partitions has no later deletion that would release the record.
+        deleteObsoleteRemovals(table);
+    }
+
+    /// Deletes the removals that precede all stored partitions of the table.
+    private void deleteObsoleteRemovals(TableState table) {
+        List<Stored> removals = removalsByTable.get(table.getId());
+        if (removals.isEmpty()) {
+            return;
+        }
+        Stream<PartitionState> dropped = tablets.getDroppedPartitions().values().stream()
+                .filter(partition -> partition.getTable().getId().equals(table.getId()));
+        long firstPartitionId = Stream.concat(table.copyPartitions().stream(), dropped)
+                .mapToLong(partition -> partition.getId().value())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        while (!removals.isEmpty() && removals.getFirst().lastPartitionId() < firstPartitionId) {
+            storedRemovals.deleteValue(removals.removeFirst().sequenceNumber());
+            currentRemovalCache.remove(table.getId());
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.cinder.coordinator.correction;
+
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.EntryStamp;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.PartitionId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.rpc.Empty;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// The recent changes to tables, from which any of their snapshots can be derived. On disk only, and confined to the
+/// event loop.
+///
+/// A commit writes one change, and one record for each partition that it touches. Replicas keep nothing for this,
+/// because each of their rows has its version.
+public final class VersionHistory {
+    /// A partition's record holds all its versions after this many new ones, which bounds the records of a read.
+    private static final int CHECKPOINT_VERSION_COUNT = 64;
+
+    /// At four passes a second, above the highest rate of loads.
+    private static final int MAX_EXPIRED_RECORDS_PER_PASS = 5_000;
+
+    /// @param sequenceNumber consecutive, from 1
+    record Change(long sequenceNumber, EntryStamp stamp, List<PartitionId> partitionIds) {}
+
+    /// @param versionSum the sum of the partition's versions after the commit
+    /// @param checkpoint those versions, or none
+    private record PartitionChange(int[] bucketIndexes, long versionSum, long[] checkpoint) {}
+
+    @TypeId(266)
+    record ExpireVersions(long throughSequenceNumber) implements Command<Empty> {}
+
+    private final StateStore store;
+    private final StoredMap<Change> changes;
+    private final StoredMap<PartitionChange> partitionChanges;
+    private final StoredCounter lastSequenceNumber;
+    private final StoredMap<Change> storedLastExpiredChange;
+
+    /// The snapshot after it is the oldest that can be read.
+    private @Nullable Change lastExpiredChange;
+
+    public VersionHistory(StateStore store, HandlerRegistry handlers, CatalogState catalog, TabletDirectory tablets) {
+        this.store = store;
+        changes = store.openMap(RecordType.VERSION_CHANGE, Change.class);
+        partitionChanges = store.openMap(RecordType.PARTITION_CHANGE, PartitionChange.class);
+        lastSequenceNumber = store.openCounter("versionChange");
+        storedLastExpiredChange = store.openMap(RecordType.LAST_EXPIRED_CHANGE, Change.class);
+        lastExpiredChange = storedLastExpiredChange.findValue(0).orElse(null);
+        handlers.addInternalCommand(ExpireVersions.class, this::expireChanges);
+        catalog.addChangeListener(() -> addChange(List.of()));
+        tablets.addDropListener(_ -> addChange(List.of()));
+    }
+
+    /// Records that the running command changes a table, and has given each of `tablets` one new version.
+    public void addChange(List<TabletState> tablets) {
+        if (store.getFeatureLevel() < FeatureLevel.LEVEL_2) {
+            return;
+        }
+        long sequenceNumber = lastSequenceNumber.incrementAndGet();
+        var partitionIds = new ArrayList<PartitionId>();
+        Multimaps.index(tablets, TabletState::getPartition).asMap().forEach((partition, touched) -> {
+            partitionIds.add(partition.getId());
+            partitionChanges.putValue(createKey(partition.getId(), sequenceNumber), describeChange(partition, touched));
+        });
+        changes.putValue(sequenceNumber, new Change(sequenceNumber, store.getStamp(), partitionIds));
+    }
+
+    /// Returns a command that deletes some of the changes up to `maxLogTimeMillis`.
+    public List<Command<?>> planExpiry(long maxLogTimeMillis) {
+        long throughNumber = getExpiredSequenceNumber();
+        int recordCount = 0;
+        while (recordCount < MAX_EXPIRED_RECORDS_PER_PASS && throughNumber < lastSequenceNumber.getValue()) {
+            Change next = getChange(throughNumber + 1);
+            if (next.stamp().logTimeMillis() > maxLogTimeMillis) {
+                break;
+            }
+            throughNumber++;
+            recordCount += 1 + next.partitionIds().size();
+        }
+        return recordCount == 0 ? List.of() : List.of(new ExpireVersions(throughNumber));
+    }
+
+    /// Requires a table at feature level 2, whose creation or upgrade is a change.
+    Change getOldestChange() {
+        return lastExpiredChange == null ? getChange(1) : lastExpiredChange;
+    }
+
+    /// Bisects for the last change of a snapshot, which is absent if the snapshot precedes the history.
+    Optional<Change> findLastChange(Predicate<EntryStamp> isInSnapshot) {
+        Change last = lastExpiredChange;
+        long low = getExpiredSequenceNumber() + 1;
+        long high = lastSequenceNumber.getValue();
+        while (low <= high) {
+            Change middle = getChange(low + (high - low) / 2);
+            if (isInSnapshot.test(middle.stamp())) {
+                last = middle;
+                low = middle.sequenceNumber() + 1;
+            } else {
+                high = middle.sequenceNumber() - 1;
+            }
+        }
+        return Optional.ofNullable(last).filter(change -> isInSnapshot.test(change.stamp()));
+    }
+
+    /// Returns the versions after `change` of a partition that has a later commit: those of the next checkpoint, less
+    /// the commits in between.
+    long[] readVersions(PartitionState partition, Change change) {
+        long[] versions = partition.copyTabletVersions();
+        long currentSum = Arrays.stream(versions).sum();
+        var laterChanges = new ArrayList<PartitionChange>();
+        partitionChanges.scanEntries(createKey(partition.getId(), change.sequenceNumber() + 1), (_, later) -> {
+            laterChanges.add(later);
+            return later.checkpoint().length == 0 && later.versionSum() < currentSum;
+        });
+        long[] checkpoint = laterChanges.getLast().checkpoint();
+        System.arraycopy(checkpoint, 0, versions, 0, checkpoint.length);
+        for (PartitionChange later : laterChanges) {
+            for (int bucketIndex : later.bucketIndexes()) {
+                versions[bucketIndex]--;
+            }
+        }
+        return versions;
+    }
+
+    private static PartitionChange describeChange(PartitionState partition, Collection<TabletState> touched) {
+        long[] versions = partition.copyTabletVersions();
+        long versionSum = Arrays.stream(versions).sum();
+        boolean isCheckpointDue = versionSum % CHECKPOINT_VERSION_COUNT < touched.size();
+        return new PartitionChange(
+                touched.stream().mapToInt(TabletState::getBucketIndex).toArray(),
+                versionSum,
+                isCheckpointDue ? versions : new long[0]);
+    }
+
+    private void expireChanges(ExpireVersions command) {
+        for (long number = getExpiredSequenceNumber() + 1; number <= command.throughSequenceNumber(); number++) {
+            lastExpiredChange = getChange(number);
+            storedLastExpiredChange.putValue(0, lastExpiredChange);
+            for (PartitionId partitionId : lastExpiredChange.partitionIds()) {
+                partitionChanges.deleteValue(createKey(partitionId, number));
+            }
+            changes.deleteValue(number);
+        }
+    }
+
+    private long getExpiredSequenceNumber() {
+        return lastExpiredChange == null ? 0 : lastExpiredChange.sequenceNumber();
+    }
+
+    private Change getChange(long sequenceNumber) {
+        return changes.findValue(sequenceNumber).orElseThrow();
+    }
+
+    private static byte[] createKey(PartitionId partitionId, long sequenceNumber) {
+        return Bytes.concat(Longs.toByteArray(partitionId.value()), Longs.toByteArray(sequenceNumber));
+    }
+}

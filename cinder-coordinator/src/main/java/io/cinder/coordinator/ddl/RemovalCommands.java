@@ -1,0 +1,115 @@
+package io.cinder.coordinator.ddl;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.correction.RowRemovals;
+import io.cinder.coordinator.label.LabelTable;
+import io.cinder.coordinator.machine.EntryStamp;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.coordinator.transaction.TransactionHistory;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.Column;
+import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.RevertLoads;
+import io.cinder.protocol.correction.ScanLabels;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.protocol.transaction.CommittedLoad;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// Applies `REVERT LOAD` and `DELETE`. Confined to the event loop.
+public record RemovalCommands(
+        StateStore store,
+        CatalogState catalog,
+        LabelTable labels,
+        OpenTransactions transactions,
+        TransactionHistory history,
+        RowRemovals removals) {
+    private static final int LABEL_PAGE_SIZE = 1_000;
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(RevertLoads.class, this::revertLoads);
+        handlers.addDdlCommand(DeleteRows.class, this::deleteRows);
+        handlers.addRead(ScanLabels.class, this::scanLabels);
+    }
+
+    private void revertLoads(RevertLoads command) {
+        FeatureLevel.checkEnabled(store.getFeatureLevel(), FeatureLevel.LEVEL_2, "REVERT LOAD");
+        ListMultimap<TableState, TransactionId> idsByTable =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
+        for (RevertLoads.Load load : command.loads()) {
+            TableState table = catalog.getTable(load.tableId());
+            if (!isReverted(load)) {
+                idsByTable.put(table, load.transactionId());
+            }
+        }
+        Map<TableState, RowRemoval> added =
+                Maps.transformValues(idsByTable.asMap(), ids -> new RowRemoval(TransactionSet.of(ids), null));
+        added.forEach(removals::checkCapacity);
+        added.forEach(removals::addRemoval);
+        for (RevertLoads.Load load : command.loads()) {
+            DatabaseId databaseId =
+                    catalog.getTable(load.tableId()).getDescriptor().databaseId();
+            labels.markReverted(databaseId, load.label(), load.transactionId());
+        }
+    }
+
+    private boolean isReverted(RevertLoads.Load load) {
+        return removals.getCurrentRemovals(load.tableId()).stream()
+                .anyMatch(removal ->
+                        removal.predicate() == null && removal.transactions().contains(load.transactionId()));
+    }
+
+    private void deleteRows(DeleteRows command) {
+        FeatureLevel.checkEnabled(store.getFeatureLevel(), FeatureLevel.LEVEL_2, "DELETE");
+        TableState table = catalog.getTable(command.tableId());
+        DatabaseId databaseId = table.getDescriptor().databaseId();
+        Label label = command.label();
+        Optional<CommittedLoad> original = label == null ? Optional.empty() : labels.findLoad(databaseId, label);
+        if (original.isPresent()) {
+            command.checkRepeats(original.get());
+            return;
+        }
+        for (Column column : command.predicate().columns()) {
+            if (!table.getDescriptor().getSchema().columns().contains(column)) {
+                throw new CinderException(
+                        ErrorCode.INVALID_QUERY, "Column '%s' has been dropped".formatted(column.name()));
+            }
+        }
+        var removal = new RowRemoval(transactions.getClosedIds(table.getId()), command.predicate());
+        removals.checkCapacity(table, removal);
+        if (label != null) {
+            labels.addLabel(table, label, transactions.allocateClosedId(databaseId, label), command.fingerprint(), 0);
+        }
+        removals.addRemoval(table, removal);
+    }
+
+    private ScanLabels.Response scanLabels(ScanLabels request) {
+        return new ScanLabels.Response(
+                history.readPage(request, LABEL_PAGE_SIZE), findExpiryTime(request.databaseId()));
+    }
+
+    private @Nullable Instant findExpiryTime(DatabaseId databaseId) {
+        long expiryLogTime = history.findExpiryLogTime().orElse(-1);
+        boolean hasOlderTable = catalog.streamTables()
+                .filter(table -> table.getDescriptor().databaseId().equals(databaseId))
+                .anyMatch(table ->
+                        table.findCreation().map(EntryStamp::logTimeMillis).orElse(0L) <= expiryLogTime);
+        // Log time stands still without a leader, so this time is never too early.
+        long ageMillis = store.getLogTimeMillis() - expiryLogTime;
+        return hasOlderTable ? Instant.ofEpochMilli(store.getStamp().epochMillis() - ageMillis) : null;
+    }
+}

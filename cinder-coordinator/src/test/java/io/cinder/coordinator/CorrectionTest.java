@@ -1,0 +1,196 @@
+package io.cinder.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.EarlierSnapshots;
+import io.cinder.protocol.correction.PurgeHistory;
+import io.cinder.protocol.correction.RevertLoads;
+import io.cinder.protocol.correction.ScanLabels;
+import io.cinder.protocol.correction.SnapshotPoint;
+import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.TruncateTable;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.RowPredicate;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.TransactionRecord;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CorrectionTest {
+    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
+    private final TableDescriptor table = cluster.createTable("sales", 3);
+
+    @Test
+    void reportsRemovedDataOnlyForRevertedLabel() {
+        CommitTransaction bad = cluster.commitLoad(table, "bad", 0);
+        CommitTransaction good = cluster.commitLoad(table, "good", 0);
+        revertLoad(bad);
+        revertLoad(bad);
+        cluster.group.electReloadedLeader();
+
+        assertThat(cluster.readLabel(table, "bad").load().dataRemoved()).isTrue();
+        assertThat(cluster.readLabel(table, "good").load().dataRemoved()).isFalse();
+        TransactionSet reverted =
+                Iterables.getOnlyElement(cluster.readTable(table).removals()).transactions();
+        assertThat(Stream.of(bad, good).map(CommitTransaction::transactionId).filter(reverted::contains))
+                .containsExactly(bad.transactionId());
+    }
+
+    @Test
+    void deletesFromLoadsThatCommittedEarlierWhateverTheirOrderOfBegins() {
+        CommitTransaction running = cluster.prepareLoad(table, "running", 0);
+        CommitTransaction earlier = cluster.commitLoad(table, "earlier", 0);
+        cluster.assertRefused(createDelete("running", "a"), ErrorCode.LABEL_IN_USE);
+        cluster.call(createDelete("erase", "a"));
+        cluster.call(running);
+        CommitTransaction later = cluster.commitLoad(table, "later", 0);
+        cluster.call(createDelete("erase", "a"));
+        cluster.assertRefused(createDelete("erase", "b"), ErrorCode.LABEL_CONFLICT);
+        cluster.assertRefused(createDelete("later", "a"), ErrorCode.LABEL_CONFLICT);
+
+        TransactionSet affected =
+                Iterables.getOnlyElement(cluster.readTable(table).removals()).transactions();
+        assertThat(Stream.of(running, earlier, later)
+                        .map(CommitTransaction::transactionId)
+                        .filter(affected::contains))
+                .containsExactly(earlier.transactionId());
+    }
+
+    @Test
+    void limitsDeletesUntilTheirPartitionsAreRemoved() {
+        cluster.commitLoad(table, "first", 0);
+        IntStream.range(0, 256).forEach(index -> cluster.call(createDelete("erase-" + index, "a")));
+        cluster.assertRefused(createDelete("next", "a"), ErrorCode.LIMIT_EXCEEDED);
+
+        truncateTable();
+        cluster.advanceSeconds(7);
+        cluster.call(createDelete("next", "a"));
+        assertThat(cluster.readTable(table).removals()).hasSize(1);
+    }
+
+    @Test
+    void derivesEachEarlierSnapshotAcrossCheckpointsAndPages() {
+        var random = new SplittableRandom(1);
+        var snapshots = new ArrayList<TableSnapshot>();
+        for (int index = 0; index < 200; index++) {
+            CommitTransaction load = cluster.prepareLoad(table, "load-" + index, index % 3 == 0 ? index : 0);
+            cluster.call(CoordinatorFixture.acknowledgeBy(
+                    new CommitTransaction(
+                            load.transactionId(),
+                            table.id(),
+                            load.label(),
+                            1,
+                            load.fingerprint(),
+                            load.counters(),
+                            load.tablets().subList(random.nextInt(3), 3),
+                            List.of()),
+                    cluster.nodes));
+            if (index % 50 == 7) {
+                revertLoad(load);
+            }
+            snapshots.add(cluster.readTable(table));
+        }
+        cluster.group.electReloadedLeader();
+
+        for (TableSnapshot expected : snapshots) {
+            assertThat(describeRows(readEarlier(expected.logIndex()))).isEqualTo(describeRows(expected));
+        }
+    }
+
+    @Test
+    void refusesSnapshotsOutsideHistory() {
+        cluster.commitLoad(table, "first", 0);
+        long expiredIndex = cluster.readTable(table).logIndex();
+        cluster.commitLoad(table, "second", 0);
+        cluster.advanceSeconds(45);
+        TableSnapshot idle = cluster.readTable(table);
+        cluster.commitLoad(table, "third", 0);
+
+        assertThatThrownBy(() -> readEarlier(expiredIndex)).hasMessageContaining("precedes the retained history");
+        assertThatThrownBy(() -> readEarlier(1_000_000)).hasMessageContaining("in the future");
+        assertThat(describeRows(readEarlier(idle.logIndex()))).isEqualTo(describeRows(idle));
+        truncateTable();
+        assertThatThrownBy(() -> readEarlier(idle.logIndex())).hasMessageContaining("truncated");
+        assertThat(describeRows(readEarlier(cluster.readTable(table).logIndex())))
+                .isEmpty();
+    }
+
+    @Test
+    void reportsExpiredLabelTextsOnlyWhileAnOlderTableExists() {
+        var scan = new ScanLabels(table.databaseId(), "", null);
+        cluster.commitLoad(table, "old", 0);
+        ScanLabels.Response complete = cluster.call(scan);
+        var commit = (TransactionRecord.Committed) complete.records().getFirst().status();
+        assertThat(complete.expiredThrough()).isNull();
+
+        cluster.advanceSeconds(65);
+        assertThat(cluster.call(scan).expiredThrough())
+                .isAfterOrEqualTo(Instant.ofEpochMilli(commit.commitEpochMillis()));
+
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, false));
+        cluster.createTable("sales", 3);
+        assertThat(cluster.call(scan).expiredThrough()).isNull();
+    }
+
+    @Test
+    void refusesCorrectionsAtFeatureLevelOne() {
+        var upgrading = new CoordinatorFixture(3, CoordinatorFixture.CONFIG, FeatureLevel.LEVEL_1);
+        upgrading.assertRefused(new RevertLoads(new UUID(1, 1), List.of()), ErrorCode.UNSUPPORTED);
+        upgrading.assertRefused(new PurgeHistory(new UUID(1, 2), table.id()), ErrorCode.UNSUPPORTED);
+        upgrading.assertRefused(createDelete("erase", "a"), ErrorCode.UNSUPPORTED);
+    }
+
+    private void truncateTable() {
+        cluster.call(new TruncateTable(cluster.createRequestId(), "retail", "sales", List.of(), false));
+    }
+
+    private void revertLoad(CommitTransaction load) {
+        cluster.call(new RevertLoads(
+                cluster.createRequestId(),
+                List.of(new RevertLoads.Load(table.id(), load.label(), load.transactionId()))));
+    }
+
+    private DeleteRows createDelete(String label, String condition) {
+        return new DeleteRows(
+                cluster.createRequestId(),
+                table.id(),
+                new RowPredicate(table.getSchema().columns(), condition.getBytes(UTF_8)),
+                new Label(label),
+                DeleteRows.computeFingerprint(condition));
+    }
+
+    private TableSnapshot readEarlier(long logIndex) {
+        return cluster.simulation.await(new EarlierSnapshots(cluster.client, CoordinatorFixture.TIMEOUT)
+                .readSnapshot(cluster.readTable(table), new SnapshotPoint.AtIndex(logIndex)));
+    }
+
+    private static List<String> describeRows(TableSnapshot snapshot) {
+        return Stream.concat(
+                        snapshot.partitions().values().stream()
+                                .filter(partition -> Arrays.stream(partition.tabletVersions())
+                                                .sum()
+                                        > 0)
+                                .map(partition ->
+                                        partition.descriptor().id() + Arrays.toString(partition.tabletVersions())),
+                        snapshot.removals().stream()
+                                .map(removal ->
+                                        Arrays.toString(removal.transactions().bounds())))
+                .toList();
+    }
+}

@@ -1,0 +1,5 @@
+/// Reverts, deletes and earlier snapshots.
+@NullMarked
+package io.cinder.protocol.correction;
+
+import org.jspecify.annotations.NullMarked;

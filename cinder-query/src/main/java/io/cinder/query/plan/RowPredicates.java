@@ -1,0 +1,28 @@
+package io.cinder.query.plan;
+
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.schema.Column;
+import io.cinder.protocol.metadata.RowPredicate;
+import io.cinder.sql.expression.Expression;
+import java.util.List;
+
+/// Converts between conditions and the form in which coordinators store them.
+public final class RowPredicates {
+    private static final RecordCodec<Expression> CODEC = RecordCodec.of(Expression.class);
+
+    private RowPredicates() {}
+
+    /// @param condition a BOOLEAN expression over `tableColumns`
+    public static RowPredicate encodeCondition(Expression condition, List<Column> tableColumns) {
+        List<Integer> usedIndexes =
+                condition.streamColumnIndexes().distinct().boxed().toList();
+        Expression renumbered = condition.replaceReferences(
+                reference -> new Expression.Reference(usedIndexes.indexOf(reference.columnIndex()), reference.type()));
+        return new RowPredicate(usedIndexes.stream().map(tableColumns::get).toList(), CODEC.encode(renumbered));
+    }
+
+    /// Returns an expression over the columns of `predicate`.
+    public static Expression decodeCondition(RowPredicate predicate) {
+        return CODEC.decode(predicate.expression());
+    }
+}

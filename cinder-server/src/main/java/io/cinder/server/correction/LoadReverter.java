@@ -1,0 +1,188 @@
+package io.cinder.server.correction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.RevertLoads;
+import io.cinder.protocol.correction.ScanLabels;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.sql.ResultTable;
+import io.cinder.server.sql.StatementContext;
+import io.cinder.server.sql.StatementResult;
+import io.cinder.sql.expression.Evaluator;
+import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.planner.ExpressionParser;
+import io.cinder.sql.statement.CorrectionStatement;
+import io.cinder.sql.statement.SqlText;
+import io.cinder.sql.statement.TimeLiterals;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs one `REVERT LOAD`.
+final class LoadReverter {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadReverter.class);
+    private static final Pattern WILDCARD_SUFFIX = Pattern.compile("(?s)[%_\\\\].*");
+    private static final ResultTable<Match> MATCHES = new ResultTable<Match>()
+            .addText("Label", match -> match.label().text())
+            .addNumber("TxnId", match -> match.transactionId().value())
+            .addText("Table", match -> match.table().getName())
+            .addNumber("LoadedRows", Match::rowCount);
+
+    private record Match(TableDescriptor table, Label label, TransactionId transactionId, long rowCount) {}
+
+    private final StatementContext context;
+    private final DatabaseDescriptor database;
+
+    LoadReverter(@Nullable String databaseName, StatementContext context) {
+        this.context = context;
+        database = context.readDatabase(databaseName);
+        FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "REVERT LOAD");
+    }
+
+    StatementResult revertLabel(Label label) {
+        GetLabelState.Response state = context.callCoordinator(new GetLabelState(database.id(), label));
+        CommittedLoad load = state.load();
+        if (load == null) {
+            throw new CinderException(
+                    ErrorCode.TRANSACTION_NOT_FOUND,
+                    "Label '%s' is not committed in database '%s': its state is %s"
+                            .formatted(label, database.name(), state.state()));
+        }
+        if (DeleteRows.isDelete(load)) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Label '%s' belongs to a DELETE; insert its rows again from FOR TIME AS OF".formatted(label));
+        }
+        TableDescriptor table = context.readCatalog()
+                .findTable(load.tableId())
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND, "The table of label '%s' has been dropped".formatted(label)));
+        revertLoads(List.of(new Match(table, label, load.transactionId(), load.rowCount())), label.text());
+        return new StatementResult.Done(
+                load.rowCount(), "Reverted: label=%s txnId=%s".formatted(label, load.transactionId()));
+    }
+
+    StatementResult revertMatches(CorrectionStatement.RevertPattern statement) {
+        List<Match> matches = findMatches(
+                statement.pattern(),
+                parseTime(statement.startTime(), Instant.MIN),
+                parseTime(statement.endTime(), Instant.MAX));
+        if (!matches.isEmpty()) {
+            revertLoads(matches, statement.pattern());
+        }
+        return MATCHES.createResult(matches);
+    }
+
+    private void revertLoads(List<Match> matches, String labelText) {
+        UserAccount account = context.getAccount();
+        if (!matches.stream().allMatch(match -> isAdministrator(match.table()))) {
+            throw createDenial();
+        }
+        context.callCoordinator(new RevertLoads(
+                UUID.randomUUID(),
+                matches.stream()
+                        .map(match -> new RevertLoads.Load(match.table().id(), match.label(), match.transactionId()))
+                        .toList()));
+        LOG.info(
+                "user={} reverted loadCount={} with label={} in database={}",
+                account.name(),
+                matches.size(),
+                labelText,
+                database.name());
+    }
+
+    private boolean isAdministrator(TableDescriptor table) {
+        return table.databaseId().equals(database.id())
+                && context.getAccount().hasPrivilege(Privilege.ADMIN, database.name(), table.getName());
+    }
+
+    private CinderException createDenial() {
+        return context.getAccount().createDenial("ADMIN on the table of each reverted load");
+    }
+
+    private List<Match> findMatches(String pattern, Instant startTime, Instant endTime) {
+        Catalog catalog = context.readCatalog();
+        if (catalog.tables().stream().noneMatch(this::isAdministrator)) {
+            throw createDenial();
+        }
+        String prefix = WILDCARD_SUFFIX.matcher(pattern).replaceFirst("");
+        Predicate<String> matchesPattern = compilePattern(pattern);
+        var matches = new ArrayList<Match>();
+        for (List<TransactionRecord> page = readPage(prefix, null, startTime);
+                !page.isEmpty();
+                page = readPage(prefix, page.getLast(), startTime)) {
+            for (TransactionRecord record : page) {
+                Label label = requireNonNull(record.label());
+                if (record.status() instanceof TransactionRecord.Committed commit
+                        && matchesPattern.test(label.text())) {
+                    Instant time = Instant.ofEpochMilli(commit.commitEpochMillis());
+                    catalog.findTable(record.tableId())
+                            .filter(_ -> !time.isBefore(startTime) && time.isBefore(endTime))
+                            .ifPresent(table -> matches.add(new Match(
+                                    table, label, record.id(), commit.counters().loadedRowCount())));
+                }
+            }
+            if (matches.size() > RevertLoads.MAX_LOAD_COUNT) {
+                throw new CinderException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "The pattern matches more than maxLoadCount=%d loads, and none was reverted; narrow it or its COMMIT_TIME range"
+                                .formatted(RevertLoads.MAX_LOAD_COUNT));
+            }
+        }
+        return matches;
+    }
+
+    private List<TransactionRecord> readPage(String prefix, @Nullable TransactionRecord after, Instant startTime) {
+        ScanLabels.Response page = context.callCoordinator(new ScanLabels(database.id(), prefix, after));
+        Instant expiredThrough = page.expiredThrough();
+        if (expiredThrough != null && !startTime.isAfter(expiredThrough)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The label texts of loads up to %s have expired, so the pattern could miss some: add AND COMMIT_TIME >= with a later time, and revert older labels by name"
+                            .formatted(expiredThrough));
+        }
+        return page.records();
+    }
+
+    private static Predicate<String> compilePattern(String pattern) {
+        List<Column> columns = List.of(new Column(0, "label", DataType.STRING, false));
+        var binder = new ExpressionBinder(ZoneOffset.UTC, Instant.EPOCH, ExpressionBinder.Mode.QUERY);
+        Evaluator like = Evaluator.compileExpression(
+                ExpressionParser.parseExpression("label LIKE " + SqlText.quoteString(pattern), columns, binder));
+        return label -> {
+            ColumnBatch batch = ColumnBatch.create(List.of(DataType.STRING), 1);
+            batch.addRow(List.of(label));
+            return like.selectRows(batch).length > 0;
+        };
+    }
+
+    private Instant parseTime(@Nullable String text, Instant defaultTime) {
+        return text == null
+                ? defaultTime
+                : TimeLiterals.parseInstant(
+                        text, context.getSession().getVariables().getTimeZone());
+    }
+}

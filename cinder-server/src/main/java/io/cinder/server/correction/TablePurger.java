@@ -1,0 +1,55 @@
+package io.cinder.server.correction;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.correction.TablePurge;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.NodeMembership;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.user.Privilege;
+import io.cinder.server.history.RejectedRowLog;
+import io.cinder.server.sql.StatementContext;
+import io.cinder.server.sql.StatementResult;
+import io.cinder.sql.statement.QualifiedName;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs one `ADMIN PURGE TABLE`.
+record TablePurger(NodeContext node, StatementContext context) {
+    private static final Logger LOG = LoggerFactory.getLogger(TablePurger.class);
+
+    StatementResult purgeTable(QualifiedName name) {
+        String databaseName = context.resolveDatabaseName(name.databaseName());
+        context.getAccount().checkPrivilege(Privilege.ADMIN, databaseName, name.name());
+        Catalog catalog = context.readCatalog();
+        FeatureLevel.checkEnabled(catalog.featureLevel(), FeatureLevel.LEVEL_2, "ADMIN PURGE TABLE");
+        List<TransactionId> openIds =
+                eraseRows(catalog.getTable(databaseName, name.name()).id());
+        var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name());
+        context.callOnEventLoop(() -> Futures.allOf(node.metadata().getCachedNodes().stream()
+                .filter(peer -> peer.membership() != NodeMembership.REMOVED)
+                .map(peer -> node.rpc().call(peer.address(), request, context.getRemainingTime()))
+                .toList()));
+        LOG.info("user={} purged table={}.{}", context.getAccount().name(), databaseName, name.name());
+        return new StatementResult.Done(
+                0, openIds.isEmpty() ? "" : "The rows of running or prepared loads were not erased: txnIds=" + openIds);
+    }
+
+    private List<TransactionId> eraseRows(TableId tableId) {
+        var purge = new TablePurge(node, tableId);
+        context.addCleanupAction(purge::cancel);
+        try {
+            return context.callOnEventLoop(purge::purgeTable);
+        } catch (CinderException failure) {
+            throw new CinderException(
+                    failure.getCode(),
+                    "The purge is unfinished, and continues when it is repeated: remainingWork=%s. %s"
+                            .formatted(purge.describeRemainingWork(), failure.getMessage()),
+                    failure);
+        }
+    }
+}

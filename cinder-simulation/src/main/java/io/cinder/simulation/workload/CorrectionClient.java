@@ -1,0 +1,218 @@
+package io.cinder.simulation.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.schema.DataType;
+import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.EarlierSnapshots;
+import io.cinder.protocol.correction.RevertLoads;
+import io.cinder.protocol.correction.SnapshotPoint;
+import io.cinder.protocol.correction.TablePurge;
+import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.query.plan.RowPredicates;
+import io.cinder.server.NodeServices;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Loads, reverts, deletes and purges in its own table, one step at a time, so its rows after each step are known.
+/// Concurrent reads must return one of those states, and the same one when they are repeated as an earlier snapshot.
+final class CorrectionClient {
+    private static final int MAX_ROW_COUNT = 8;
+    private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
+    private record Observation(long logIndex, Multiset<Payload.Row> rows) {}
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final TableAdministrator.Table table;
+    private final List<Payload> payloads = new ArrayList<>();
+    private final List<DeleteRows> deletes = new ArrayList<>();
+    private final List<Observation> observations = new ArrayList<>();
+
+    /// The rows after each number of steps. The last step may be running.
+    private final List<Multiset<Payload.Row>> states = new ArrayList<>(List.of(ImmutableMultiset.of()));
+
+    private int finishedStepCount;
+
+    CorrectionClient(SimulatedCluster cluster, TableAdministrator.Table table) {
+        this.cluster = cluster;
+        this.random = cluster.getSimulation().getRandom();
+        this.table = table;
+    }
+
+    CompletableFuture<?> runRandomStep() {
+        CompletableFuture<?> step = switch (payloads.isEmpty() ? -1 : random.nextInt(10)) {
+            case 0 -> revertLoad(cluster.drawElement(payloads));
+            case 1, 2 -> deleteRows(random.nextInt(MAX_ROW_COUNT));
+            case 3 -> new RetryingPush(cluster, table.model(), cluster.drawElement(payloads)).start();
+            case 4 -> deletes.isEmpty() ? pushPayload() : repeatDelete(cluster.drawElement(deletes));
+            case 5 -> startPurge(PURGE_TIMEOUT);
+            default -> pushPayload();
+        };
+        return step.thenRun(() -> finishedStepCount = states.size() - 1);
+    }
+
+    /// Reads the current snapshot, or that of an earlier read, from the replicas with one number.
+    CompletableFuture<?> readRandomSnapshot() {
+        int firstStateIndex = finishedStepCount;
+        int replicaNumber = random.nextInt(TableAdministrator.REPLICA_COUNT);
+        Observation earlier = observations.isEmpty() || random.nextBoolean() ? null : cluster.drawElement(observations);
+        var finished = new CompletableFuture<Void>();
+        cluster.getClientScheduler().schedule(READ_TIMEOUT, () -> finished.complete(null));
+        Futures.addCallback(
+                cluster.drawElement(cluster.getNodes())
+                        .submitRequest(node -> readSnapshot(node, earlier, replicaNumber)),
+                cluster.getClientScheduler(),
+                observation -> {
+                    checkRows(
+                            observation,
+                            earlier == null ? states.subList(firstStateIndex, states.size()) : List.of(earlier.rows()));
+                    observations.add(observation);
+                    finished.complete(null);
+                },
+                failure -> {
+                    if (!failure.getCode().isRetryable()
+                            && !(earlier != null && failure.getMessage().contains("precedes the"))) {
+                        Workload.failSimulation(failure);
+                    }
+                    finished.complete(null);
+                });
+        return finished;
+    }
+
+    private CompletableFuture<Observation> readSnapshot(
+            NodeServices node, @Nullable Observation earlier, int replicaNumber) {
+        var history = new EarlierSnapshots(node.context().coordinator(), TableRead.STEP_TIMEOUT);
+        return node.context()
+                .metadata()
+                .takeSnapshot(List.of(table.id()), TableRead.STEP_TIMEOUT)
+                .thenApply(snapshot -> Optional.ofNullable(snapshot.tables().get(table.id()))
+                        .orElseThrow(() -> new CinderException(ErrorCode.TIMEOUT, "The read outlasted its table")))
+                .thenCompose(current -> earlier == null
+                        ? CompletableFuture.completedFuture(current)
+                        : history.readSnapshot(current, new SnapshotPoint.AtIndex(earlier.logIndex())))
+                .thenCompose(snapshot -> RoutedScan.scanTable(node, snapshot, replicaNumber)
+                        .thenApply(rows -> new Observation(snapshot.logIndex(), ImmutableMultiset.copyOf(rows))));
+    }
+
+    private void checkRows(Observation observation, List<Multiset<Payload.Row>> expectedStates) {
+        if (!expectedStates.contains(observation.rows())) {
+            throw new PromiseViolation(
+                    PromiseViolation.Promise.CORRECTED,
+                    "table=%s returned %s, expected one of %s"
+                            .formatted(table.model().getName(), observation, expectedStates));
+        }
+    }
+
+    private CompletableFuture<?> pushPayload() {
+        // Labels are unique in the database, so these IDs are above those of all other tables.
+        var payload = new Payload(
+                1_000_000_000L * (1 + table.id().value() % 1_000_003) + 2L * payloads.size(),
+                1 + random.nextInt(MAX_ROW_COUNT));
+        payloads.add(payload);
+        addState(Stream.concat(
+                states.getLast().stream(),
+                IntStream.range(0, payload.rowCount()).mapToObj(payload::createRow)));
+        return new RetryingPush(cluster, table.model(), payload).start();
+    }
+
+    private CompletableFuture<?> revertLoad(Payload payload) {
+        addState(states.getLast().stream().filter(row -> row.payloadId() != payload.id()));
+        return cluster.callLeader(new ReadSnapshot(0, 0, List.of()))
+                .thenApply(snapshot -> requireNonNull(snapshot.catalog())
+                        .getDatabase(Workload.DATABASE)
+                        .id())
+                .thenCompose(databaseId -> cluster.callLeader(new GetLabelState(databaseId, payload.getLabel())))
+                .thenApply(state -> new RevertLoads.Load(
+                        table.id(),
+                        payload.getLabel(),
+                        requireNonNull(state.load()).transactionId()))
+                .thenCompose(load -> cluster.callLeader(new RevertLoads(cluster.createRequestId(), List.of(load))));
+    }
+
+    private CompletableFuture<?> deleteRows(int rowIndex) {
+        addState(states.getLast().stream().filter(row -> row.rowIndex() != rowIndex));
+        Expression condition = new ExpressionBinder(ZoneOffset.UTC, Instant.EPOCH, ExpressionBinder.Mode.QUERY)
+                .bindCall(
+                        "=",
+                        new Expression.Reference(1, DataType.BIGINT),
+                        Expression.Constant.of((long) rowIndex, DataType.BIGINT));
+        deletes.add(new DeleteRows(
+                cluster.createRequestId(),
+                table.id(),
+                RowPredicates.encodeCondition(condition, Payload.COLUMNS),
+                random.nextBoolean() ? null : new Label("delete-%s-%d".formatted(table.id(), deletes.size())),
+                DeleteRows.computeFingerprint(condition.toString())));
+        return cluster.callLeader(deletes.getLast());
+    }
+
+    private CompletableFuture<?> repeatDelete(DeleteRows original) {
+        return cluster.callLeader(new DeleteRows(
+                original.label() == null ? original.requestId() : cluster.createRequestId(),
+                table.id(),
+                original.predicate(),
+                original.label(),
+                original.fingerprint()));
+    }
+
+    /// Purges the table without faults, after which replicas must store exactly its remaining rows.
+    Optional<String> findUnerasedRows() {
+        Simulation simulation = cluster.getSimulation();
+        if (!simulation.await(startPurge(PURGE_TIMEOUT.multipliedBy(10)))) {
+            return Optional.of("The purge of table=%s has not finished"
+                    .formatted(table.model().getName()));
+        }
+        return IntStream.range(0, TableAdministrator.REPLICA_COUNT)
+                .mapToObj(replicaNumber -> simulation.await(new TableRead(
+                                cluster,
+                                table.id(),
+                                cluster.drawElement(cluster.getNodes()),
+                                (_, _, _) -> {},
+                                rows -> checkRows(
+                                        new Observation(0, ImmutableMultiset.copyOf(rows)), List.of(states.getLast())))
+                        .readReplicas(tablet -> tablet.replicaNodeIds().get(replicaNumber))))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    /// Returns whether the purge has finished within `timeout`, which any fault can prevent.
+    private CompletableFuture<Boolean> startPurge(Duration timeout) {
+        var finished = new CompletableFuture<Boolean>();
+        cluster.getClientScheduler().schedule(timeout, () -> finished.complete(false));
+        Futures.addCallback(
+                cluster.drawElement(cluster.getNodes()).submitRequest(node -> {
+                    var purge = new TablePurge(node.context(), table.id());
+                    node.context().environment().scheduler().schedule(timeout, purge::cancel);
+                    return purge.purgeTable();
+                }),
+                cluster.getClientScheduler(),
+                _ -> finished.complete(true),
+                _ -> finished.complete(false));
+        return finished;
+    }
+
+    private void addState(Stream<Payload.Row> rows) {
+        states.add(rows.collect(ImmutableMultiset.toImmutableMultiset()));
+    }
+}

@@ -1,0 +1,178 @@
+package io.cinder.storage.purge;
+
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.correction.PollPurgePass;
+import io.cinder.protocol.correction.ReadPurgeScope;
+import io.cinder.storage.file.DataFile;
+import io.cinder.storage.replica.PendingPart;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.store.SegmentStore;
+import io.cinder.storage.store.StorageDisk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Runs this node's passes of [TablePurge]s, one at a time. It belongs to the event loop.
+///
+/// A pass advances only when it is polled, so one whose caller has failed stops after its current step.
+public final class PurgeService {
+    private static final int MAX_PASS_COUNT = 16;
+
+    private enum Phase {
+        STARTING,
+        RELEASING_FILES,
+        ERASING,
+        FINISHED
+    }
+
+    private static final class Pass {
+        Phase phase = Phase.STARTING;
+        CompletableFuture<?> step = CompletableFuture.allOf();
+        boolean hasErasedRows;
+    }
+
+    private final int epoch;
+    private final SegmentStore segments;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
+    private final LongSupplier appliedIndex;
+    private final ReplicaEraser eraser;
+    private final SequencedMap<Long, Pass> passes = new LinkedHashMap<>();
+    private CompletableFuture<?> runningErasure = CompletableFuture.allOf();
+
+    /// @param appliedIndex supplies the log index through which publish events are applied
+    public PurgeService(int epoch, PendingStore pending, LongSupplier appliedIndex, ReplicaEraser eraser) {
+        this.epoch = epoch;
+        this.segments = eraser.segments();
+        this.replicas = eraser.replicas();
+        this.pending = pending;
+        this.appliedIndex = appliedIndex;
+        this.eraser = eraser;
+    }
+
+    public CompletableFuture<PollPurgePass.Response> pollPass(PollPurgePass request) {
+        Pass pass = Objects.requireNonNullElseGet(passes.remove(request.passId()), Pass::new);
+        if (pass.step.isCompletedExceptionally()) {
+            return CompletableFuture.failedFuture(pass.step.exceptionNow());
+        }
+        passes.putLast(request.passId(), pass);
+        if (passes.size() > MAX_PASS_COUNT) {
+            passes.pollFirstEntry();
+        }
+        return CompletableFuture.completedFuture(
+                new PollPurgePass.Response(advancePass(pass, request), pass.hasErasedRows));
+    }
+
+    /// Returns what the pass waits for, or null if it has finished.
+    private @Nullable String advancePass(Pass pass, PollPurgePass request) {
+        String remainingWork = null;
+        while (remainingWork == null && pass.step.state() == Future.State.SUCCESS) {
+            switch (pass.phase) {
+                case STARTING -> remainingWork = startPass(pass, request);
+                case RELEASING_FILES -> remainingWork = releaseFiles(pass);
+                case ERASING -> remainingWork = startErasure(pass, request.scope());
+                case FINISHED -> {
+                    return null;
+                }
+            }
+        }
+        return Objects.requireNonNullElse(remainingWork, "checking and rewriting segments");
+    }
+
+    private @Nullable String startPass(Pass pass, PollPurgePass request) {
+        String obstacle = findUncheckableData(request.scope());
+        if (obstacle == null) {
+            pass.phase = request.releasesFiles() ? Phase.RELEASING_FILES : Phase.ERASING;
+            if (request.releasesFiles()) {
+                pass.step = Futures.allOf(segments.getDisks().stream()
+                        .map(PurgeService::markFiles)
+                        .toList());
+            }
+        }
+        return obstacle;
+    }
+
+    /// Nothing records whose rows the unused bytes of a file held, so this covers all tables.
+    private static CompletableFuture<?> markFiles(StorageDisk disk) {
+        for (DataFile file : disk.getFileTable().getFiles()) {
+            if (file.getLiveBytes() == 0 || file.getLiveBytes() != file.getSizeBytes()) {
+                file.markPurged();
+            }
+        }
+        return disk.getLog().purgeRecycledFiles();
+    }
+
+    private @Nullable String releaseFiles(Pass pass) {
+        segments.getDisks().forEach(disk -> disk.getLog().releasePurgedFiles());
+        long fileCount = segments.getDisks().stream()
+                .flatMap(disk -> disk.getFileTable().getFiles().stream())
+                .filter(DataFile::isPurged)
+                .count();
+        if (fileCount > 0) {
+            return "fileCount=%d old files are still in use".formatted(fileCount);
+        }
+        pass.phase = Phase.ERASING;
+        pass.step = Futures.allOf(segments.getDisks().stream()
+                .map(disk -> disk.submitTask(WorkClass.BACKGROUND, () -> {
+                    disk.getDirectory().syncDirectory();
+                    return disk;
+                }))
+                .toList());
+        return null;
+    }
+
+    private @Nullable String startErasure(Pass pass, ReadPurgeScope.Scope scope) {
+        if (!runningErasure.isDone()) {
+            return "another purge is running";
+        }
+        pass.phase = Phase.FINISHED;
+        for (Replica replica : List.copyOf(replicas.getReplicas())) {
+            if (replica.getTableId().equals(scope.tableId())) {
+                pass.step = pass.step
+                        .thenCompose(_ -> {
+                            // A masked rowset can return unchecked, so the pass must be repeated.
+                            pass.hasErasedRows |= hasUnservedRowsets(replica);
+                            return eraser.eraseRows(replica, scope);
+                        })
+                        .thenAccept(hasErased -> pass.hasErasedRows |= hasErased);
+            }
+        }
+        runningErasure = pass.step;
+        return null;
+    }
+
+    /// Describes rows of the table that may be on a disk without being in a readable rowset.
+    private @Nullable String findUncheckableData(ReadPurgeScope.Scope scope) {
+        if (scope.epoch() != epoch || appliedIndex.getAsLong() < scope.logIndex()) {
+            return "catching up with the coordinators";
+        }
+        if (segments.listOnlineDisks().size() < segments.getDisks().size()) {
+            return "a disk has failed";
+        }
+        for (PendingPart part : pending.getParts()) {
+            Replica replica = replicas.findReplica(part.getId().tabletId());
+            if ((replica == null || replica.getTableId().equals(scope.tableId()))
+                    && scope.closedTransactions().contains(part.getId().transactionId())) {
+                return "resolving the pending part of transactionId="
+                        + part.getId().transactionId();
+            }
+        }
+        return replicas.getReplicas().stream()
+                .filter(replica -> replica.getTableId().equals(scope.tableId()) && hasUnservedRowsets(replica))
+                .findFirst()
+                .map(replica -> "repairing tabletId=" + replica.getTabletId())
+                .orElse(null);
+    }
+
+    private static boolean hasUnservedRowsets(Replica replica) {
+        return replica.getRetainedRowsets().size() > replica.getRowsets().size();
+    }
+}

@@ -1,0 +1,14 @@
+package io.cinder.storage.purge;
+
+import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.storage.segment.Segment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/// Applies removals to a segment exactly as scans do. Thread-safe; calls block.
+@FunctionalInterface
+public interface RemovedRowFinder {
+    /// Returns the removed rows of each row group that has any, by its index.
+    Map<Integer, BitSet> findRemovedRows(Segment segment, List<RowRemoval> removals);
+}

@@ -1,0 +1,105 @@
+package io.cinder.storage.purge;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.correction.ReadPurgeScope;
+import io.cinder.storage.file.FileLease;
+import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.RowsetVerifier;
+import io.cinder.storage.segment.MergePlanner;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentEraser;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SnapshotPositions;
+import io.cinder.storage.store.SegmentStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Replaces the segments that hold removed rows, one rowset at a time. It belongs to the event loop.
+public record ReplicaEraser(
+        MemoryPool memoryPool,
+        SegmentStore segments,
+        ReplicaStore replicas,
+        RowsetVerifier verifier,
+        RemovedRowFinder finder) {
+    /// Returns whether any of the replica's current rowsets has such rows.
+    CompletableFuture<Boolean> eraseRows(Replica replica, ReadPurgeScope.Scope scope) {
+        CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+        if (replica.isRemoved() || scope.removals().isEmpty()) {
+            return result;
+        }
+        TableSchema schema = replicas.getSchema(replica);
+        // A rowset that is merged meanwhile is still checked, because the merged one has its rows.
+        FileLease lease = FileLease.of(replica.getRowsets().stream()
+                .flatMap(rowset -> rowset.getSegments().stream())
+                .toList());
+        for (Rowset rowset : replica.getRowsets()) {
+            result = result.thenCompose(hasErased ->
+                    replaceRowset(replica, schema, rowset, scope).thenApply(isReplaced -> hasErased || isReplaced));
+        }
+        return result.whenComplete((_, _) -> lease.close());
+    }
+
+    private CompletableFuture<Boolean> replaceRowset(
+            Replica replica, TableSchema schema, Rowset rowset, ReadPurgeScope.Scope scope) {
+        SegmentFileWriter writer = segments.getDisk(rowset).createWriter();
+        return segments.readEntries(
+                        WorkClass.BACKGROUND, List.of(rowset), () -> rewriteSegments(schema, rowset, scope, writer))
+                .thenApply(rewritten -> {
+                    boolean isReplaced = !rewritten.equals(rowset.getSegments());
+                    if (isReplaced) {
+                        replicas.installRowset(replica, new Rowset(rowset.getVersions(), null, rewritten));
+                    }
+                    return isReplaced;
+                })
+                .whenComplete((_, failure) -> {
+                    writer.close();
+                    if (failure != null) {
+                        verifier.handleReadFailure("purge", replica, List.of(rowset), CinderException.from(failure));
+                    }
+                });
+    }
+
+    /// Runs in a worker.
+    private List<StoredSegment> rewriteSegments(
+            TableSchema schema, Rowset rowset, ReadPurgeScope.Scope scope, SegmentFileWriter writer)
+            throws IOException {
+        List<Segment> inputs = Lists.transform(rowset.openSegments(), SegmentSelection::segment);
+        // The segments of a rowset either all have a version table, or none has.
+        boolean rewritesAll = rowset.getLoadTransactionId() != null
+                && inputs.stream()
+                        .anyMatch(input ->
+                                !finder.findRemovedRows(input, scope.removals()).isEmpty());
+        if (rowset.getLoadTransactionId() != null && !rewritesAll) {
+            return rowset.getSegments();
+        }
+        long minSnapshot = SnapshotPositions.computePosition(scope.epoch(), scope.minSnapshotIndex());
+        var outputs = new ArrayList<>(rowset.getSegments());
+        for (int index = 0; index < inputs.size(); index++) {
+            Segment input = inputs.get(index);
+            Map<Integer, BitSet> removedRows = finder.findRemovedRows(input, scope.removals());
+            if (rewritesAll || !removedRows.isEmpty()) {
+                try (MemoryReservation memory = memoryPool.openReservation("a purge")) {
+                    memory.forceAddBytes(MergePlanner.INPUT_COPY_COUNT * MergePlanner.sumRowGroupBytes(List.of(input)));
+                    new SegmentEraser(schema, input)
+                            .writeSegment(
+                                    rowGroup -> removedRows.getOrDefault(rowGroup, new BitSet()), minSnapshot, writer);
+                }
+                outputs.set(index, writer.finishSegment());
+            }
+        }
+        return outputs;
+    }
+}

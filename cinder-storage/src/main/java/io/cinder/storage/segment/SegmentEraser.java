@@ -1,0 +1,81 @@
+package io.cinder.storage.segment;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Rewrites one segment without some of its rows, a row group at a time. It blocks, and is used once.
+///
+/// The result keeps every version, also one without remaining rows, so it replaces the input in a rowset.
+public final class SegmentEraser {
+    private final TableSchema schema;
+    private final Segment segment;
+    private final List<Column> columns;
+    private final RowSorter sorter = new RowSorter();
+    private final ByteWriter encoded = new ByteWriter();
+    private final SegmentWriter writer = new SegmentWriter(encoded);
+    private final Multiset<Long> rowVersions = HashMultiset.create();
+
+    public SegmentEraser(TableSchema tableSchema, Segment segment) {
+        this.schema = tableSchema.withSharedTablets(!segment.hasOnlyTabletBucket());
+        this.segment = segment;
+        columns = Stream.concat(schema.columns().stream(), Stream.of(Segment.VERSION_COLUMN))
+                .toList();
+    }
+
+    /// @param erasedRows returns those of the row group with the given index
+    /// @param minSnapshot the first of the [SnapshotPositions] that contains none of them
+    public void writeSegment(IntFunction<BitSet> erasedRows, long minSnapshot, SegmentOutput output)
+            throws IOException {
+        SegmentMerger.checkSchemaIsCurrent(schema, segment);
+        writer.startSegment();
+        for (int index = 0; index < segment.getRowGroupCount(); index++) {
+            BitSet erased = erasedRows.apply(index);
+            int[] rows = IntStream.range(0, segment.getRowCount(index))
+                    .filter(row -> !erased.get(row))
+                    .toArray();
+            if (rows.length > 0) {
+                writeRows(readRowGroup(index), rows);
+                output.write(encoded.getContents());
+                encoded.setPosition(0);
+            }
+        }
+        List<SegmentVersion> versions = segment.readVersions().stream()
+                .map(entry ->
+                        new SegmentVersion(entry.version(), entry.transactionId(), rowVersions.count(entry.version())))
+                .toList();
+        writer.finishSegment(schema, columns, versions, Math.max(minSnapshot, segment.getMinSnapshot()));
+        output.write(encoded.getContents());
+    }
+
+    private ColumnBatch readRowGroup(int rowGroupIndex) {
+        ColumnBatch batch = ColumnBatch.create(Lists.transform(columns, Column::type), 0);
+        List<ColumnChunk> chunks = segment.readRowGroup(rowGroupIndex, columns);
+        batch.setRowCount(segment.getRowCount(rowGroupIndex));
+        for (int index = 0; index < columns.size(); index++) {
+            chunks.get(index).decodeRows(0, batch.getRowCount(), batch.getVector(index));
+        }
+        return batch;
+    }
+
+    private void writeRows(ColumnBatch batch, int[] rows) {
+        long[] versions = ((LongVector) batch.getVectors().getLast()).getValues();
+        for (int row : rows) {
+            rowVersions.add(versions[row]);
+        }
+        SortedBatch sorted = sorter.sortRows(schema, batch, List.of(), rows, rows.length, _ -> false);
+        List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rows.length);
+        writer.encodeRowGroups(schema, sorted, rowGroups, _ -> {});
+        rowGroups.forEach(rowGroup -> writer.writeRowGroup(schema, sorted, rowGroup));
+    }
+}
