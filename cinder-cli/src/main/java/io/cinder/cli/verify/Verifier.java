@@ -30,17 +30,19 @@ public record Verifier(
         return recordScenario(
                 path,
                 /* idleFactor= */ 1,
+                /* removesRows= */ true,
                 (context, random) -> injectFaults(context, random, faultKinds, duration),
                 afterFaults);
     }
 
     /// Runs `steps` instead of random faults, under less load. A load and a query must succeed around each step.
     public void recordSteps(Path path, List<Runnable> steps) {
-        // The cluster may run an earlier release, which refuses new table properties.
+        // The cluster may run an earlier release, which refuses new table properties and statements.
         createTables("");
         recordScenario(
                 path,
                 /* idleFactor= */ 4,
+                /* removesRows= */ false,
                 (context, _) -> {
                     context.waitForProgress();
                     for (Runnable step : steps) {
@@ -64,9 +66,13 @@ public record Verifier(
     }
 
     private long recordScenario(
-            Path path, int idleFactor, BiConsumer<VerifyContext, SplittableRandom> scenario, Runnable afterFaults) {
+            Path path,
+            int idleFactor,
+            boolean removesRows,
+            BiConsumer<VerifyContext, SplittableRandom> scenario,
+            Runnable afterFaults) {
         try (var history = new HistoryFile(path)) {
-            runWorkloads(new VerifyContext(cluster, history, idleFactor), scenario, afterFaults);
+            runWorkloads(new VerifyContext(cluster, history, idleFactor), removesRows, scenario, afterFaults);
             return history.getOriginNanos();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
@@ -74,11 +80,17 @@ public record Verifier(
     }
 
     private void runWorkloads(
-            VerifyContext context, BiConsumer<VerifyContext, SplittableRandom> scenario, Runnable afterFaults) {
+            VerifyContext context,
+            boolean removesRows,
+            BiConsumer<VerifyContext, SplittableRandom> scenario,
+            Runnable afterFaults) {
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         try {
             List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
+            if (removesRows) {
+                workloads.add(new CorrectionWorkload(context));
+            }
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));
             if (kafkaBrokers != null) {

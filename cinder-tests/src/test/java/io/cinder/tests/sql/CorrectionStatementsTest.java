@@ -1,0 +1,195 @@
+package io.cinder.tests.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.cli.support.RawHttpClient;
+import io.cinder.cli.support.RawRequest;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.io.IOException;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class CorrectionStatementsTest {
+    private final TestCluster cluster;
+    private final String database;
+
+    CorrectionStatementsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        database = cluster.createDatabase(
+                "CREATE TABLE sales (id BIGINT NOT NULL, email VARCHAR(64)) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    }
+
+    @Test
+    void revertsLabelAndKeepsItTaken() {
+        pushRows("good", "1,a");
+        pushRows("bad", "2,b\n3,c");
+
+        assertThat(executeSql("REVERT LOAD FROM " + database + " WHERE LABEL = \"bad\""))
+                .contains("\"affectedRows\":2");
+        assertThat(pushRows("bad", "2,b\n3,c").path("DataRemoved").asBoolean()).isTrue();
+        assertThat(pushRows("good", "1,a").path("DataRemoved").asBoolean()).isFalse();
+        assertThat(readIds("sales")).containsExactly("1");
+    }
+
+    @Test
+    void revertsPatternWithinTimeRangeAmongManyLoads() {
+        IntStream.range(0, 100)
+                .parallel()
+                .forEach(index -> pushRows("store-%d-batch-%d".formatted(index % 10, index), index + ",a"));
+
+        assertThat(cluster.queryRows(database, "REVERT LOAD WHERE LABEL LIKE 'store-%' AND COMMIT_TIME < '2001-01-01'"))
+                .isEmpty();
+        assertThat(cluster.queryRows(
+                        database,
+                        "REVERT LOAD WHERE LABEL LIKE 'store-_-batch-%7' AND COMMIT_TIME >= '2001-01-01 00:00:00'"))
+                .hasSize(10)
+                .allMatch(row -> row.startsWith("store-7-"));
+        assertThat(executeSql("DELETE FROM sales WHERE id < 20")).contains("\"affectedRows\":18");
+        assertThat(cluster.queryRows(database, "SELECT COUNT(*), SUM(id) FROM sales"))
+                .containsExactly("72|4264");
+    }
+
+    @Test
+    void deletesOnlyEarlierRowsAlsoWhenRetried() {
+        pushRows("first", "1,a\n2,b\n3,\\N");
+        String delete = "DELETE FROM sales WITH LABEL erase WHERE UPPER(email) <> 'B' AND NOW() > '2001-01-01'";
+        assertThat(executeSql(delete)).contains("\"affectedRows\":1");
+        pushRows("second", "4,a");
+
+        assertThat(executeSql(delete)).contains("Label Already Exists");
+        assertThat(executeSql("DELETE FROM sales WITH LABEL erase WHERE id = 2"))
+                .contains("LABEL_CONFLICT");
+        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'erase'")).contains("belongs to a DELETE");
+        assertThat(executeSql("ALTER TABLE sales DROP COLUMN email")).contains("Cannot drop column 'email'");
+        assertThat(pushRows("erase", "5,a").path("ErrorCode").asText()).isEqualTo("LABEL_CONFLICT");
+        assertThat(readIds("sales")).containsExactly("2", "3", "4");
+        assertThat(executeSql("DELETE FROM sales WHERE TRUE")).contains("\"affectedRows\":3");
+        assertThat(readIds("sales")).isEmpty();
+    }
+
+    @Test
+    void deletesByAddedColumnInSelectiveAndFullScans() {
+        pushRows(
+                "large",
+                IntStream.range(0, 100_000)
+                        .mapToObj(id -> id + ",user" + id % 10)
+                        .collect(Collectors.joining("\n")));
+        executeSql("ALTER TABLE sales ADD COLUMN region INT DEFAULT 5");
+        executeSql("DELETE FROM sales WHERE region = 5 AND email IN ('user1', 'user2')");
+
+        assertThat(readIds("sales WHERE id BETWEEN 70000 AND 70003")).containsExactly("70000", "70003");
+        assertThat(cluster.queryRows(database, "SELECT COUNT(*) FROM sales")).containsExactly("80000");
+    }
+
+    @Test
+    void comparesAndRestoresEarlierSnapshots() {
+        pushRows("first", "1,a\n2,b");
+        long version = cluster.sendRequest(0, RawRequest.ofSql(database, "SELECT * FROM sales"))
+                .parseJson()
+                .path("snapshot")
+                .asLong();
+        OffsetDateTime time = OffsetDateTime.now(ZoneOffset.ofHours(2));
+        executeSql("DELETE FROM sales WHERE id = 1");
+        pushRows("second", "3,c");
+        String earlier = "sales FOR VERSION AS OF " + version;
+
+        assertThat(readIds(earlier + " WHERE sales.id > 0")).containsExactly("1", "2");
+        assertThat(readIds(database + ".sales FOR TIME AS OF '" + time + "' AS s"))
+                .containsExactly("1", "2");
+        assertThat(readIds(earlier + " old JOIN sales USING (id)")).containsExactly("2");
+        assertThat(executeSql("INSERT INTO sales SELECT * FROM " + earlier + " EXCEPT SELECT * FROM sales"))
+                .contains("\"affectedRows\":1");
+        assertThat(readIds("sales")).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void erasesRemovedAndRejectedRowsFromAllFiles() throws IOException {
+        String secret = UUID.randomUUID().toString();
+        pushRows("truncated", "1," + secret);
+        executeSql("TRUNCATE TABLE sales");
+        pushRows("deleted", "2," + secret + "\n3,\\N");
+        pushRows("reverted", "4," + secret);
+        cluster.sendRequest(
+                        0,
+                        RawRequest.ofPush(database, "sales", "rejected", UTF_8.encode("5,a\n" + secret + ",b\n"))
+                                .withHeader("max_filter_ratio", "0.5"))
+                .requireSuccess("The push");
+        OffsetDateTime time = OffsetDateTime.now(ZoneOffset.UTC);
+        executeSql("DELETE FROM sales WHERE id = 2");
+        executeSql("REVERT LOAD WHERE LABEL = 'reverted'");
+        assertThat(cluster.sendRequest(0, RawRequest.ofGet("/api/" + database + "/rejected_rows?label=rejected"))
+                        .body())
+                .contains(secret);
+        assertThat(cluster.findFilesContaining(secret)).contains("data", "rejected-rows");
+
+        assertThat(executeSql("ADMIN PURGE TABLE sales")).contains("affectedRows");
+
+        assertThat(cluster.findFilesContaining(secret)).isEmpty();
+        assertThat(readIds("sales")).containsExactly("3", "5");
+        assertThat(executeSql("SELECT * FROM sales FOR TIME AS OF '" + time + "'"))
+                .contains("purged");
+    }
+
+    @Test
+    void refusesInvalidStatementsAndRemovesNothing() {
+        pushRows("first", "5,a");
+        Map.of(
+                        "DELETE FROM sales WHERE id * 9223372036854775807 > 0", "NUMERIC_OVERFLOW",
+                        "DELETE FROM sales WHERE unknown = 1", "'unknown' not found",
+                        "DELETE FROM sales WHERE id IN (SELECT id FROM sales)", "subquery",
+                        "DELETE FROM sales WHERE id = 5 LIMIT 1", "LIMIT is not supported",
+                        "REVERT LOAD WHERE LABEL = 'absent'", "is not committed",
+                        "SELECT * FROM sales FOR TIME AS OF '2001-01-01 00:00:00'", "precedes the retained history",
+                        "SELECT * FROM sales FOR TIME AS OF '2999-01-01'", "in the future",
+                        "SELECT * FROM sales FOR TIME AS OF 'noon'", "Invalid time")
+                .forEach((sql, expectedText) -> assertThat(executeSql(sql)).contains(expectedText));
+        assertThat(readIds("sales")).containsExactly("5");
+    }
+
+    @Test
+    void requiresAdminToRemoveAndSelectToReadHistory() {
+        pushRows("first", "1,a");
+        String user = "gateway_" + database;
+        executeSql("CREATE USER " + user + " IDENTIFIED BY 'secret'");
+        executeSql("GRANT LOAD ON sales TO " + user);
+        String authorization = "Basic " + Base64.getEncoder().encodeToString((user + ":secret").getBytes(UTF_8));
+        try (var client = new RawHttpClient(cluster.getNodes().getFirst().getHttpUrl(), authorization)) {
+            for (String sql : List.of(
+                    "DELETE FROM sales WHERE id = 1",
+                    "REVERT LOAD WHERE LABEL = 'first'",
+                    "REVERT LOAD WHERE LABEL LIKE '%'",
+                    "ADMIN PURGE TABLE sales",
+                    "SELECT * FROM sales FOR VERSION AS OF 1")) {
+                assertThat(client.sendRequest(RawRequest.ofSql(database, sql), TestCluster.TIMEOUT)
+                                .body())
+                        .contains("ACCESS_DENIED");
+            }
+        }
+        assertThat(readIds("sales")).containsExactly("1");
+    }
+
+    private JsonNode pushRows(String label, String csv) {
+        return cluster.sendRequest(0, RawRequest.ofPush(database, "sales", label, UTF_8.encode(csv + "\n")))
+                .parseJson();
+    }
+
+    private List<String> readIds(String source) {
+        return cluster.queryRows(database, "SELECT id FROM " + source + " ORDER BY 1");
+    }
+
+    private String executeSql(String sql) {
+        return cluster.sendRequest(0, RawRequest.ofSql(database, sql)).body();
+    }
+}
