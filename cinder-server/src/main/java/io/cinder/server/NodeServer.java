@@ -59,6 +59,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,13 +103,17 @@ public final class NodeServer {
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
     public static void run(NodeOptions options) throws IOException {
-        if (options.warmUp) {
-            CompletableFuture<Void> classes = CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses);
-            CompletableFuture<Void> planner = CompletableFuture.runAsync(DistributedQueryEngine::warmUp);
-            RowPathWarmUp.compileKernels();
-            CompletableFuture.allOf(classes, planner).join();
-        }
-        ServerProcess.run(options, process -> new NodeServer(process, options).startServices());
+        CompletableFuture<?> warmUp = options.warmUp ? startWarmUp() : CompletableFuture.allOf();
+        ServerProcess.run(options, process -> new NodeServer(process, options).startServices(warmUp));
+    }
+
+    /// Runs beside the recovery of the disks.
+    private static CompletableFuture<?> startWarmUp() {
+        Executor threads = Thread.ofPlatform().daemon().name("warm-up-", 1)::start;
+        return CompletableFuture.allOf(
+                CompletableFuture.runAsync(RowPathWarmUp::compileKernels, threads),
+                CompletableFuture.runAsync(DistributedQueryEngine::warmUp, threads),
+                CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses, threads));
     }
 
     private static CompletableFuture<NodeContext> registerNode(ServerProcess process, NodeOptions options) {
@@ -123,13 +128,14 @@ public final class NodeServer {
                 options.getRack());
     }
 
-    private void startServices() throws IOException {
+    private void startServices(CompletableFuture<?> warmUp) throws IOException {
         if (options.warmUp) {
             RequestPathWarmUp.exerciseHttpServer(process.authenticator, process.clientMemory);
         }
 
         StatementService statements = createStatementService();
         registerRoutes(process.router, statements);
+        warmUp.join();
         // The client ports open last: every client retries a refused connection, but some drop a batch on HTTP 503.
         process.closeOnStop(new MysqlServer(
                 process.getListenAddress(options.mysqlPort),

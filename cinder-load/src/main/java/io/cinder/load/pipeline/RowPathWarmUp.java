@@ -15,10 +15,8 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.protocol.metadata.TableDefinition;
-import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.segment.SegmentMerger;
-import io.cinder.storage.segment.SegmentSource;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -88,7 +86,7 @@ public final class RowPathWarmUp {
     private RowPathWarmUp() {}
 
     /// Blocks until the kernels are compiled, or until the timeout.
-    public static void compileKernels() throws IOException {
+    public static void compileKernels() {
         if (!VectorSupport.IS_ENABLED) {
             return;
         }
@@ -106,16 +104,16 @@ public final class RowPathWarmUp {
     }
 
     /// Returns the bytes that parsing and encoding allocated.
-    private long processBatch() throws IOException {
+    private long processBatch() {
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
-        List<Segment> segments = encodeInput(csv);
+        List<ByteBuffer> segments = encodeInput(csv);
         encodeInput(json);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
-        merger.mergeLoadSegments(SCHEMA, segments, _ -> {});
+        merger.mergeInMemory(SCHEMA, segments);
         return allocatedBytes;
     }
 
-    private List<Segment> encodeInput(Input input) {
+    private List<ByteBuffer> encodeInput(Input input) {
         new FingerprintHasher("").addPayload(input.bytes(), 0, input.bytes().length);
         RowEncoder encoder = input.encoder();
         try (var reader = new ChunkReader(encoder.getPlan().getOptions())) {
@@ -125,7 +123,7 @@ public final class RowPathWarmUp {
                     encoder.getPlan().createSplitter(),
                     workspace);
             return encoder.encodeChunk(requireNonNull(step.chunk()), workspace).segments().stream()
-                    .map(segment -> Segment.open(SegmentSource.of(segment.bytes())))
+                    .map(EncodedSegment::bytes)
                     .toList();
         }
     }
