@@ -1,5 +1,6 @@
 package io.cinder.server;
 
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.load.Loader;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.kafka.KafkaEventLog;
@@ -107,13 +108,18 @@ public final class NodeServer {
         ServerProcess.run(options, process -> new NodeServer(process, options).startServices(warmUp));
     }
 
-    /// Runs beside the recovery of the disks.
+    /// Loads classes beside the recovery of the disks, and completes with that. The row path follows, because loads
+    /// have scalar kernels meanwhile.
     private static CompletableFuture<?> startWarmUp() {
         Executor threads = Thread.ofPlatform().daemon().name("warm-up-", 1)::start;
-        return CompletableFuture.allOf(
-                CompletableFuture.runAsync(RowPathWarmUp::compileKernels, threads),
+        CompletableFuture<?> classes = CompletableFuture.allOf(
                 CompletableFuture.runAsync(DistributedQueryEngine::warmUp, threads),
                 CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses, threads));
+        threads.execute(() -> VectorSupport.runWarmUp(() -> {
+            classes.join();
+            RowPathWarmUp.compileKernels();
+        }));
+        return classes;
     }
 
     private static CompletableFuture<NodeContext> registerNode(ServerProcess process, NodeOptions options) {

@@ -29,17 +29,17 @@ public final class Workspace {
 
     @Nullable
     NumberKernel getNumberKernel() {
-        return numberKernel;
+        return VectorSupport.isPreferred() ? numberKernel : null;
     }
 
     @Nullable
     StringKernel getStringKernel() {
-        return stringKernel;
+        return VectorSupport.isPreferred() ? stringKernel : null;
     }
 
     @Nullable
     DateTimeKernel getDateTimeKernel() {
-        return dateTimeKernel;
+        return VectorSupport.isPreferred() ? dateTimeKernel : null;
     }
 
     StringInterner getInterner(int index) {

@@ -16,7 +16,6 @@ final class JsonStrings {
     private static final long BACKSLASHES = Words.broadcastByte('\\');
     private static final int UNICODE_ESCAPE_LENGTH = 6;
     private static final int INVALID_ESCAPE = -1;
-    private static final int STEP_BYTES = VectorSupport.IS_ENABLED ? VectorStep.SPECIES.length() : Long.BYTES;
 
     private JsonStrings() {}
 
@@ -52,9 +51,11 @@ final class JsonStrings {
 
     /// Returns the offset of the next quote, backslash or control character, or an offset from `limit` on.
     static int findSpecialByte(byte[] buffer, int start, int limit) {
-        for (int position = start; position < limit; position += STEP_BYTES) {
-            int plainCount = countPlainBytes(buffer, position);
-            if (plainCount < STEP_BYTES) {
+        boolean usesVectors = VectorSupport.isPreferred();
+        int stepBytes = usesVectors ? VectorStep.SPECIES.length() : Long.BYTES;
+        for (int position = start; position < limit; position += stepBytes) {
+            int plainCount = countPlainBytes(buffer, position, usesVectors);
+            if (plainCount < stepBytes) {
                 return position + plainCount;
             }
         }
@@ -63,9 +64,11 @@ final class JsonStrings {
 
     /// One step of [#findSpecialByte]: counts the bytes before the first special one in a vector or a word.
     static int countPlainBytes(byte[] buffer, int start) {
-        return VectorSupport.IS_ENABLED
-                ? VectorStep.countPlainBytes(buffer, start)
-                : countPlainBytes(Words.readWord(buffer, start));
+        return countPlainBytes(buffer, start, VectorSupport.isPreferred());
+    }
+
+    private static int countPlainBytes(byte[] buffer, int start, boolean usesVectors) {
+        return usesVectors ? VectorStep.countPlainBytes(buffer, start) : countPlainBytes(Words.readWord(buffer, start));
     }
 
     private static int countPlainBytes(long word) {

@@ -1,5 +1,6 @@
 package io.cinder.format.json;
 
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
@@ -48,7 +49,7 @@ public final class JsonTokenizer implements Tokenizer {
         records = new RecordSequence(layout.lineDelimiter());
         rootRows = new RecordSequence(layout.lineDelimiter());
         rowScanner = new JsonScanner(layout.fields(), mapping.fieldCount(), table);
-        indexer = ByteCompression.IS_VECTORIZED && layout.root() == null
+        indexer = ByteCompression.IS_VECTORIZED && VectorSupport.isPreferred() && layout.root() == null
                 ? new SkeletonIndexer(rowScanner, table, mapping.fieldCount())
                 : null;
         if (layout.root() == null) {

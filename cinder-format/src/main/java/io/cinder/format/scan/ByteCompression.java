@@ -29,7 +29,7 @@ public final class ByteCompression {
 
     /// Lists the marked offsets of the blocks from `start` on, and returns their end in `positions`.
     public static int listPositions(int start, long[] masks, int maskCount, int[] positions, int firstIndex) {
-        if (IS_VECTORIZED) {
+        if (IS_VECTORIZED && VectorSupport.isPreferred()) {
             return VectorKernel.listPositions(start, masks, maskCount, positions, firstIndex);
         }
         int end = firstIndex;

@@ -16,7 +16,7 @@ public final class ByteMasks {
 
     /// Marks the bytes that equal `value` in the block at `offset`.
     public static long matchByte(byte[] buffer, int offset, byte value) {
-        return VectorSupport.IS_ENABLED
+        return VectorSupport.isPreferred()
                 ? VectorMatcher.matchByte(buffer, offset, value)
                 : matchByWords(buffer, offset, value);
     }
@@ -66,7 +66,7 @@ public final class ByteMasks {
     /// count. It writes up to 16 elements beyond that count, because a loop per bit would mispredict its exit.
     public static int appendPositions(long mask, int offset, int[] positions, int count) {
         int newCount = count + Long.bitCount(mask);
-        if (VectorSupport.IS_ENABLED && VectorMatcher.IS_COMPRESS_FAST) {
+        if (VectorSupport.isPreferred() && VectorMatcher.IS_COMPRESS_FAST) {
             VectorMatcher.writePositions(mask, offset, positions, count);
             return newCount;
         }

@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class RowPathWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(RowPathWarmUp.class);
 
-    /// An idle machine needs a fraction of this. On a saturated one, a slow node is better than an absent one.
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    /// An idle machine needs a few seconds.
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /// Enough for the scalar loops of the sorter, the encoder and the merger to be compiled too.
     private static final int MIN_BATCH_COUNT = 400;

@@ -86,7 +86,7 @@ final class Xxh3Stream {
 
     private void addBlocks(byte[] bytes, int start, int end) {
         for (int offset = start; offset < end; offset += BLOCK_BYTES) {
-            if (VectorSupport.IS_ENABLED) {
+            if (VectorSupport.isPreferred()) {
                 VectorKernel.addBlock(accumulators, bytes, offset);
             } else {
                 addBlock(accumulators, bytes, offset);

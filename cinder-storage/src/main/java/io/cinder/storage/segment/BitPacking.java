@@ -32,7 +32,7 @@ final class BitPacking {
         byte[] bytes = output.reserveBytes(sizeBytes);
         int position = output.getPosition();
         Arrays.fill(values, count, count + PADDING_COUNT, base);
-        if (VectorSupport.IS_ENABLED && VectorBitPacker.supportsWidth(bitWidth)) {
+        if (VectorSupport.isPreferred() && VectorBitPacker.supportsWidth(bitWidth)) {
             VectorBitPacker.packValues(values, count, base, bitWidth, bytes, position);
         } else if (4 * bitWidth <= WORD_CAPACITY_BITS) {
             packNarrowValues(values, count, base, bitWidth, bytes, position);
@@ -50,7 +50,7 @@ final class BitPacking {
     static void unpackValues(
             byte[] bytes, int position, int count, long base, int bitWidth, long[] target, int targetOffset) {
         long mask = -1L >>> -bitWidth;
-        int index = VectorSupport.IS_ENABLED
+        int index = VectorSupport.isPreferred()
                 ? VectorBitUnpacker.unpackValues(bytes, position, count, base, bitWidth, target, targetOffset)
                 : 0;
         int bitOffset = index * bitWidth;

@@ -12,7 +12,7 @@ record ValueRange(long min, long max) {
 
     /// Scans the first `count` of `values`.
     static ValueRange of(long[] values, int count) {
-        if (VectorSupport.IS_ENABLED && count >= MIN_VECTORIZED_COUNT) {
+        if (VectorSupport.isPreferred() && count >= MIN_VECTORIZED_COUNT) {
             return VectorKernel.computeRange(values, count);
         }
         long min = Long.MAX_VALUE;
