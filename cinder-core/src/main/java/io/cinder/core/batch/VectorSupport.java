@@ -1,8 +1,8 @@
 package io.cinder.core.batch;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether kernels use the Vector API or their scalar versions.

@@ -1,0 +1,75 @@
+# Tail latency under node faults and file loads
+
+## Problem
+
+Push and query p99 should stay within 1.5 times the healthy figure plus 20 ms, at 60% of the capacity. A paused node
+tripled the selective query's p99, a file load raised push p99 from 54 to 978 ms, and a restart took 11.6 s.
+
+Each run had four nodes with 2 GiB, three coordinators and the client on 10 vCPUs, about 1,000 pushes of 64 KB and 100
+queries a second. Three runs shared a virtual machine with 32 vCPUs, whose speed varied by 25% between starts. Each
+figure is one run, with that of its control in parentheses.
+
+## The measurement
+
+- The time before a fault is no baseline, because the queried table triples afterwards. A control repeats the traffic.
+- With a random mix of queries, p99 depends on whether the slowest kind exceeds its 1%. The mix is now periodic.
+- Runs that shared one disk had stalls of up to 2 s, also in healthy phases, about when another run wrote or deleted
+  gigabytes. Later fault runs therefore kept their data on tmpfs, and only file loads used the disk. The first two rows
+  below are from the shared disk.
+- A spike of 200 ms followed a resume. The guess was the coordinator's page of missed events. The likely cause was the
+  benchmark, whose reads of each replica began with three large aggregates at once. Those now come last in the period.
+
+## Stalled nodes
+
+| Selective query p99 during the fault, ms | Paused | Slow |
+|---|---|---|
+| A suspicion expires after 2 s, and scans test the node | 78 (25) | |
+| The same, with fixed heaps | 67 to 70 ms in every other second | 62 (29) |
+| Probes renew the suspicion | 31 (26) | |
+| Late prepares also raise it | | 30 (65) |
+
+Exponential backoff was not built: three tests in 10 s still delay 1.3% of the scans. When a node is avoided, only its own
+tablets now move to replicas with cold caches. That gain was not measured by itself.
+
+## Collection pauses
+
+| Change | Effect | Kept |
+|---|---|---|
+| Fixed heaps in local clusters | Removes the [pauses of 400 to 700 ms](slow-node-recovery.md#the-pause-again) for growth; no run here grew its heap | Yes |
+| No class unloading, and a first metaspace collection at 256 MB | Remark pauses from 44-86 ms to 1-4 ms, once 13 | Yes |
+| ZGC, in `slow-node` | Push p99 32 and 34 ms against 35 and 33; 1,798 pushes a second against 1,999 | No |
+
+An earlier trial without class unloading had failed by full collections, because the metaspace threshold was still at
+its default. The SQL tests define no class per query. Young pauses take 6 ms at the median. Mixed collections still
+reach 50 to 110 ms with two collector threads on busy cores. Caches outside the heap were not tried.
+
+## File loads
+
+| Change, added to those above it | MB per CPU-second alone | MB/s beside pushes | Push p99, ms | Query p99, ms |
+|---|--:|--:|---|---|
+| None | 70 | 273 | 978 (54) | 229 (67) |
+| One merge pass, from only a tablet's own splits | 96 | 290 | 2,082 (33), with a disk stall | 187 (36) |
+| Pauses, down to 0.2 processors per node | 98 | 111 | 136 (56) | 95 (52) |
+| No class unloading, on a slower machine | 83 | 104 | 102 (49) | 109 (60) |
+| Down to 0.1, and fewer tasks at once; 1 GB instead of 2 | 71 | 60 | 86 (51) | 81 (70) |
+
+The target needs 28 MB/s on four nodes. [Earlier pauses](file-load-interference.md) were proportional to the time in the
+run queue, and had to keep half of the speed. The limit now falls until that time is below 15% of the CPU time. The
+machine's CPU load was rejected as the signal, because it ignores affinity masks.
+
+Paused tasks hold their buffers. With four per node, young pauses reached 40 to 115 ms during the merges, so a node now
+offers only the slots that its limit keeps busy. The cost of pacing: a load that starts within a second of any query or
+push needs about 3 s to reach full speed.
+
+## Restart
+
+| Change, added to those above it | Seconds until ready |
+|---|---|
+| None: 5.8 s until the warm-up, mostly to touch the heap; 3.7 s of warm-up; 1.8 s for the services | 11.6 |
+| The heap is prefaulted afterwards, and the warm-up runs beside the recovery; with a profiler | 7.1 |
+| JSON kernels joined the warm-up; on a slower machine | 11.4 |
+| Scalar kernels serve until the vector ones are compiled; the same machine | 7.6 |
+
+On four idle cores, the second row took 3.2 and 4.4 s. A class archive (3.6 s) and higher compile thresholds for the JDK's
+class generators showed no gain. A start costs 10 to 15 CPU-seconds, half of them in the optimizing compiler, and these
+machines take up to 5 ms to provide a MiB of memory. In a local cluster, the other nodes lose that time.
