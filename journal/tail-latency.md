@@ -17,7 +17,8 @@ figure is one run, with that of its control in parentheses.
   gigabytes. Later fault runs therefore kept their data on tmpfs, and only file loads used the disk. The first two rows
   below are from the shared disk.
 - A spike of 200 ms followed a resume. The guess was the coordinator's page of missed events. The likely cause was the
-  benchmark, whose reads of each replica began with three large aggregates at once. Those now come last in the period.
+  benchmark, whose reads of each replica began with three large aggregates at once. Those now come last in the period,
+  but one of three later runs still had a push of 300 ms.
 
 ## Stalled nodes
 
@@ -70,6 +71,16 @@ push needs about 3 s to reach full speed.
 | JSON kernels joined the warm-up; on a slower machine | 11.4 |
 | Scalar kernels serve until the vector ones are compiled; the same machine | 7.6 |
 
-On four idle cores, the second row took 3.2 and 4.4 s. A class archive (3.6 s) and higher compile thresholds for the JDK's
-class generators showed no gain. A start costs 10 to 15 CPU-seconds, half of them in the optimizing compiler, and these
+On four idle cores, the second row took 3.2 and 4.4 s. A class archive (3.6 s) showed no gain, nor did higher compile
+thresholds for the JDK's class generators in one run under load. A start costs 10 to 15 CPU-seconds, half of them in the optimizing compiler, and these
 machines take up to 5 ms to provide a MiB of memory. In a local cluster, the other nodes lose that time.
+
+## What remains
+
+[Performance](../docs/performance.md#tail-latency) has the final runs. The restart misses both of its targets on shared
+cores. Whether it meets them on a machine of its own needs several machines.
+
+A `day` of 120 s on 120 small nodes and 22 vCPUs, with 30,000 replicas and 34 pushes a second, had no failed query. But
+5.4% of its queries took over 2 s, and push p99 was 5.5 s. The cores were 95% busy. The first 17 s had the file load, cold
+code and the loss of the leader; that they hold the slow requests is a guess. Its table stayed too small for the
+refusals of the [full run](scale.md).
