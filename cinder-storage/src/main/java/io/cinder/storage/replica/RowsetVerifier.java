@@ -25,6 +25,7 @@ public final class RowsetVerifier {
     private final Scheduler scheduler;
     private final SegmentStore segments;
     private final ReplicaStore replicas;
+private boolean isStopped;
 
     public RowsetVerifier(Scheduler scheduler, SegmentStore segments, ReplicaStore replicas) {
         this.scheduler = scheduler;
@@ -32,13 +33,16 @@ public final class RowsetVerifier {
         this.replicas = replicas;
     }
 
-    /// Verifies segments of an installed rowset in a worker, and masks the rowset if one is corrupt or unreadable.
+    /// Masks nothing from now on, because reads of a stopping node fail on its closed files.
+public void stop() { isStopped = true; }
+
+/// Verifies segments of an installed rowset in a worker, and masks the rowset if one is corrupt or unreadable.
     ///
     /// @param onFinished runs afterwards, whatever the outcome
     public void verifySegments(Replica replica, Rowset rowset, List<StoredSegment> selected, Runnable onFinished) {
         Futures.addCallback(verifyChecksums(selected), scheduler, _ -> onFinished.run(), failure -> {
             reportFailure("verify", replica, rowset, failure);
-            if (TabletSnapshot.isDamage(failure) && replica.containsRowset(rowset)) {
+            if (!isStopped && TabletSnapshot.isDamage(failure) && replica.containsRowset(rowset)) {
                 replicas.maskCorruptRowset(replica, rowset);
                 if (failure.getCode() == ErrorCode.DISK_FAILURE) {
                     scheduleReread(replica, rowset, FIRST_REREAD_DELAY);
