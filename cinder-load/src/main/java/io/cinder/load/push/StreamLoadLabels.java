@@ -1,5 +1,6 @@
 package io.cinder.load.push;
 
+import java.util.random.RandomGenerator;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
@@ -46,7 +47,8 @@ public final class StreamLoadLabels {
                                 "The header 'label' is required, because a retry without it would load the rows twice. To accept that, run ALTER TABLE %s.%s SET ('%s' = 'true')"
                                         .formatted(databaseName, tableName, TableDefinition.UNLABELLED_LOADS_PROPERTY));
                     }
-                    return new Label(UUID.randomUUID().toString());
+                    RandomGenerator random = loader.node().environment().random();
+return new Label(new UUID(random.nextLong(), random.nextLong()).toString());
                 });
     }
 
