@@ -18,8 +18,7 @@ import java.util.function.Predicate;
 ///
 /// Loaders concentrate on a window of one tablet per node, so that merges are wide and few rows are unmerged, whatever
 /// the bucket count. They agree on it without messages, because it follows from the transaction ID. It moves through
-/// the
-/// partition, so that tablets stay small enough to move between nodes.
+/// the partition, so that tablets stay small enough to move between nodes.
 final class TabletChooser {
     /// About 10 GB of segments from pushes of 1 to 50 MB.
     private static final int TRANSACTIONS_PER_TABLET = 4096;

@@ -50,6 +50,9 @@ public final class DiskFailureDetector {
         boolean succeeded;
         int contradictingCount;
 
+/// Doubles with each return, because a disk can pass the probe and still fail every checkpoint.
+int recoveryIntervalCount = INTERVAL_COUNT;
+
         Probe(StorageDisk disk) {
             this.disk = disk;
         }
@@ -136,7 +139,7 @@ public final class DiskFailureDetector {
                 ? probe.succeeded
                 : !isWorking(probe) && probes.stream().anyMatch(this::isWorking);
         probe.contradictingCount = contradicts ? probe.contradictingCount + 1 : 0;
-        if (probe.contradictingCount < INTERVAL_COUNT) {
+        if (probe.contradictingCount < (disk.getState() == StorageDisk.State.FAILED ? probe.recoveryIntervalCount : INTERVAL_COUNT)) {
             return;
         }
         probe.contradictingCount = 0;
@@ -155,7 +158,8 @@ public final class DiskFailureDetector {
             }
             case FAILED -> {
                 LOG.warn("disk={} works again", disk.getName());
-                disk.markOnline();
+                probe.recoveryIntervalCount *= 2;
+disk.markOnline();
                 replicas.unmaskRowsets(disk);
             }
         }

@@ -56,10 +56,17 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
         return (int) ((long) pageIndex * wordCounts[rowGroupIndex] / pageCount);
     }
 
-    /// Sets the bits of the row groups that may hold `hash`. It blocks.
+    /// Sets the bits of the row groups that may hold one of `hashes`. It blocks.
     ///
     /// @param offset that of the first page in `source`
-    void addRowGroups(SegmentSource source, long offset, long hash, BitSet rowGroups) {
+    void addRowGroups(SegmentSource source, long offset, long[] hashes, BitSet rowGroups) {
+// Many hashes would read most pages, some repeatedly, and soon select every row group.
+boolean readsAllPages = hashes.length > pageCount;
+SegmentSource pages = readsAllPages ? SegmentSource.of(readAllPages(source, offset)) : source;
+for (int index = 0; index < hashes.length && rowGroups.cardinality() < wordCounts.length; index++) { addRowGroups(pages, readsAllPages ? 0 : offset, hashes[index], rowGroups); }
+}
+
+private void addRowGroups(SegmentSource source, long offset, long hash, BitSet rowGroups) {
         int pageIndex = BucketFunction.scaleHash(hash, pageCount);
         ByteReader page =
                 openPage(source.readRange(offset + getPageOffset(pageIndex), getPageLength(pageIndex)), 0, pageIndex);
@@ -77,14 +84,16 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
 
     void verifyChecksums(SegmentSource source, long offset) {
         if (pageCount > 0) {
-            ByteBuffer pages = source.readRange(offset, Math.toIntExact(getPageOffset(pageCount)));
+            ByteBuffer pages = readAllPages(source, offset);
             for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
                 openPage(pages, (int) getPageOffset(pageIndex), pageIndex);
             }
         }
     }
 
-    private ByteReader openPage(ByteBuffer bytes, int offset, int pageIndex) {
+    private ByteBuffer readAllPages(SegmentSource source, long offset) { return source.readRange(offset, Math.toIntExact(getPageOffset(pageCount))); }
+
+private ByteReader openPage(ByteBuffer bytes, int offset, int pageIndex) {
         return ByteReader.openSection(bytes, offset, getPageLength(pageIndex), "hash index");
     }
 

@@ -124,9 +124,7 @@ public final class Segment {
     public BitSet readRowGroupsWithHashes(long[] hashes) {
         var rowGroups = new BitSet();
 
-        for (long hash : hashes) {
-            footer.hashIndex().addRowGroups(source, footer.getHashIndexOffset(), hash, rowGroups);
-        }
+        footer.hashIndex().addRowGroups(source, footer.getHashIndexOffset(), hashes, rowGroups);
         return rowGroups;
     }
 
