@@ -67,7 +67,7 @@ final class CompactionBacklogThrottle {
     }
 
     /// Returns the tablets of `parts` that still have no room after [#MAX_DELAY]. The others may be confirmed.
-    CompletableFuture<Set<TabletId>> awaitRoom(TransactionId transactionId, List<TabletManifest> parts) {
+    CompletableFuture<Set<TabletId>> awaitCapacity(TransactionId transactionId, List<TabletManifest> parts) {
         removeExpiredGrants();
         List<Waiter> blocked = new ArrayList<>();
         for (TabletManifest manifest : parts) {
@@ -76,7 +76,7 @@ final class CompactionBacklogThrottle {
             if (grantedCounts.contains(tabletId, transactionId)) {
                 continue;
             }
-            if (!waiters.containsKey(tabletId) && hasRoom(tabletId)) {
+            if (!waiters.containsKey(tabletId) && hasCapacity(tabletId)) {
                 addGrant(part, manifest.segmentCount());
             } else {
                 blocked.add(new Waiter(part, manifest.segmentCount(), new CompletableFuture<>()));
@@ -111,7 +111,7 @@ final class CompactionBacklogThrottle {
 
     private void grantWaiters(TabletId tabletId) {
         changedTabletIds.remove(tabletId);
-        while (waiters.containsKey(tabletId) && hasRoom(tabletId)) {
+        while (waiters.containsKey(tabletId) && hasCapacity(tabletId)) {
             Waiter oldest = Collections.min(
                     waiters.get(tabletId),
                     Comparator.comparingLong(
@@ -123,7 +123,7 @@ final class CompactionBacklogThrottle {
     }
 
     /// Looks for published parts only at the limit, so that an ordinary confirmation does not pay for that.
-    private boolean hasRoom(TabletId tabletId) {
+    private boolean hasCapacity(TabletId tabletId) {
         int freeCount = maxSegmentCount - countUnmergedSegments.applyAsInt(tabletId);
         if (freeCount > 0 && sumGrantedCounts(tabletId) >= freeCount) {
             grantedCounts

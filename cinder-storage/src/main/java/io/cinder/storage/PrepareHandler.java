@@ -92,7 +92,7 @@ final class PrepareHandler {
                     .filter(manifest -> pending.holdsWholePart(request.transactionId(), manifest))
                     .toList();
         });
-        return wholeParts.thenCompose(parts -> throttle.awaitRoom(request.transactionId(), parts)
+        return wholeParts.thenCompose(parts -> throttle.awaitCapacity(request.transactionId(), parts)
                 .thenApply(deferredTabletIds -> new Prepare.Response(
                         incarnation,
                         confirmParts(request.transactionId(), parts, deferredTabletIds),
@@ -186,6 +186,6 @@ final class PrepareHandler {
 
     private int countUnmergedSegments(TabletId tabletId) {
         Replica replica = replicas.findReplica(tabletId);
-        return replica == null ? 0 : compactor.getCompactionDebt(replica);
+        return replica == null ? 0 : compactor.getCompactionBacklog(replica);
     }
 }

@@ -91,7 +91,7 @@ final class StorageMetrics {
                 gapReplicaCount + (int) compactingReplicaCount,
                 replicas.getTotalSegmentCount(),
                 replicas.getMaxSegmentCount(),
-                compactor.getMaxCompactionDebt(),
+                compactor.getMaxCompactionBacklog(),
                 pending.getParts().size(),
                 compactor.getRunningCount(),
                 sumValues(onlineDisks, disk -> disk.getFileTable().getLiveBytes()),

@@ -63,14 +63,14 @@ class CompactionBacklogThrottleTest {
 
     @Test
     void defersOnlyFullTabletUntilUnpublishedPartStopsCounting() {
-        simulation.await(throttle.awaitRoom(beginLoad(), List.of(new TabletManifest(TABLET, 500, 500))));
+        simulation.await(throttle.awaitCapacity(beginLoad(), List.of(new TabletManifest(TABLET, 500, 500))));
         List<TabletManifest> parts =
                 List.of(new TabletManifest(TABLET, 1, 1), new TabletManifest(new TabletId(2), 1, 1));
         TransactionId transactionId = beginLoad();
 
-        assertThat(simulation.await(throttle.awaitRoom(transactionId, parts))).containsExactly(TABLET);
+        assertThat(simulation.await(throttle.awaitCapacity(transactionId, parts))).containsExactly(TABLET);
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(simulation.await(throttle.awaitRoom(transactionId, parts))).isEmpty();
+        assertThat(simulation.await(throttle.awaitCapacity(transactionId, parts))).isEmpty();
     }
 
     private TransactionId beginLoad() {
@@ -80,7 +80,7 @@ class CompactionBacklogThrottleTest {
     }
 
     private void runClient(TransactionId transactionId) {
-        var _ = throttle.awaitRoom(transactionId, List.of(new TabletManifest(TABLET, 1, 1)))
+        var _ = throttle.awaitCapacity(transactionId, List.of(new TabletManifest(TABLET, 1, 1)))
                 .thenAccept(deferredTabletIds -> {
                     if (deferredTabletIds.isEmpty()) {
                         simulation.schedule(Duration.ofMillis(5), () -> publishLoad(transactionId));

@@ -92,8 +92,8 @@ public final class LoadAdmission {
             long minShareBytes = flow.key.sizeClass() == FlowKey.SizeClass.SMALL && userFreeBytes > -capacityBytes / 4
                     ? chunkBytes
                     : 0;
-            boolean hasRoom = flow.usedBytes < Math.min(Math.max(userFreeBytes, minShareBytes), flow.getWindowBytes());
-            if (hasRoom && (selected == null || getUserBytes(flow) < getUserBytes(selected))) {
+            boolean hasCapacity = flow.usedBytes < Math.min(Math.max(userFreeBytes, minShareBytes), flow.getWindowBytes());
+            if (hasCapacity && (selected == null || getUserBytes(flow) < getUserBytes(selected))) {
                 selected = flow;
             }
         }

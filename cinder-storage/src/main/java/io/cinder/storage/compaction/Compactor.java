@@ -131,7 +131,7 @@ public final class Compactor {
 
     /// Returns the segment count by which loads are throttled. It leaves out large segments, and the inputs of large
     /// merges that are running here or on a peer: those take long even when compaction keeps up.
-    public int getCompactionDebt(Replica replica) {
+    public int getCompactionBacklog(Replica replica) {
         int segmentCount = policy.countSegments(replica.getRowsets(), SizeClass.SMALL);
         Candidate candidate = candidates.get(replica);
         if (candidate == null || segmentCount <= config.activeSegmentCount()) {
@@ -143,15 +143,15 @@ public final class Compactor {
                 : Math.max(0, segmentCount - policy.countSegments(merging, SizeClass.SMALL));
     }
 
-    public int getMaxCompactionDebt() {
+    public int getMaxCompactionBacklog() {
         return candidates.keySet().stream()
-                .mapToInt(this::getCompactionDebt)
+                .mapToInt(this::getCompactionBacklog)
                 .max()
                 .orElse(0);
     }
 
     public boolean isOverLimit(Replica replica) {
-        return getCompactionDebt(replica) >= config.maxSegmentCount();
+        return getCompactionBacklog(replica) >= config.maxSegmentCount();
     }
 
     /// Leaves the claimed versions to the peer for as long as its merge should take.
