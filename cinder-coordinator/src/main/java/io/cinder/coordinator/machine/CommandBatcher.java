@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// A lone client is never delayed.
 public final class CommandBatcher {
     /// Enough to overlap one entry's fsync with the next ones' transfer, and few enough to batch under load.
-    private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+    private static final int MAX_ENTRIES_IN_FLIGHT = Integer.getInteger("cinder.entriesInFlight", 4);
+
+private static final long ENTRY_INTERVAL_MILLIS = Long.getLong("cinder.entryIntervalMillis", -1);
 
     /// About 400 commits of 32 tablets, which take a few milliseconds to apply. A larger command gets its own entry.
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
@@ -119,7 +121,10 @@ public final class CommandBatcher {
             return Duration.ZERO;
         }
         long elapsedNanos = environment.scheduler().getNanoTime() - lastAppendNanos;
-        return Duration.ofNanos(
+        if (ENTRY_INTERVAL_MILLIS >= 0) {
+return Duration.ofMillis(ENTRY_INTERVAL_MILLIS).minusNanos(elapsedNanos);
+}
+return Duration.ofNanos(
                 Math.max(computeDelayNanos(runningCount) - elapsedNanos, computeDelayNanos(running.deferredCount())));
     }
 

@@ -12,7 +12,7 @@ final class SyncPacer {
     private static final long DELAY_NANOS_PER_APPEND = 1_000_000;
 
     /// Adds at most 5 ms to a push.
-    private static final int MAX_COUNTED_APPENDS = 5;
+    private static final int MAX_COUNTED_APPENDS = Integer.getInteger("cinder.syncDelayMillis", 5);
 
     /// Several pushes of each concurrent client.
     private static final long PEAK_LIFETIME_NANOS = Duration.ofMillis(100).toNanos();
