@@ -76,7 +76,7 @@ final class LeaderTerm {
         this.state = state;
         this.isolationMonitor = isolationMonitor;
         this.log = log;
-        this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningTransactions);
+        this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningPushes);
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
         this.heartbeats = new HeartbeatTracker(state.nodes());
@@ -183,9 +183,8 @@ final class LeaderTerm {
         return routineTasks.listTasks();
     }
 
-    private CommandBatcher.RunningTransactions countRunningTransactions() {
-        return new CommandBatcher.RunningTransactions(
-                state.transactions().getTransactions().size(), reservations.countDeferredTransactions());
+    private int countRunningPushes() {
+        return reservations.countDeferredTransactions();
     }
 
     private void schedulePass(LeaderTask task) {

@@ -16,21 +16,18 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /// Packs concurrent commands into shared log entries, for one term as leader. Confined to the event loop.
 ///
 /// Commands accumulate while earlier entries are being replicated. An entry costs every member an fsync and several
-/// messages, so entries are also spaced while other transactions run, and wait for the pushes that are about to
-/// commit. Clients that share an entry then send their next pushes together, which share their fsyncs on the nodes too.
-/// A lone client is never delayed.
+/// messages, so an entry also waits for the pushes that are about to commit. Clients that share an entry then send
+/// their next pushes together, which share their fsyncs on the nodes too. A lone client is never delayed.
 public final class CommandBatcher {
     /// Enough to overlap one entry's fsync with the next ones' transfer, and few enough to batch under load.
-    private static final int MAX_ENTRIES_IN_FLIGHT = Integer.getInteger("cinder.entriesInFlight", 4);
-
-private static final long ENTRY_INTERVAL_MILLIS = Long.getLong("cinder.entryIntervalMillis", -1);
+    private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
     /// About 400 commits of 32 tablets, which take a few milliseconds to apply. A larger command gets its own entry.
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
@@ -38,45 +35,38 @@ private static final long ENTRY_INTERVAL_MILLIS = Long.getLong("cinder.entryInte
     /// Over 10 s of commands at the design rate; their callers would time out anyway.
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
-    /// The delay for each further transaction, whose commit may share the next entry.
-    private static final long DELAY_NANOS_PER_TRANSACTION = 2_000_000;
+    /// The delay for each further push, whose commit may share the next entry.
+    private static final Duration DELAY_PER_PUSH = Duration.ofMillis(2);
 
     /// Limits a busy group to about 100 entries a second, and adds at most 10 ms to a push.
-    private static final int MAX_COUNTED_TRANSACTIONS = 5;
-
-    /// @param deferredCount the pushes whose begin is not logged yet; they started recently, and are about to commit
-    public record RunningTransactions(int openCount, int deferredCount) {}
+    private static final int MAX_COUNTED_PUSHES = 5;
 
     private record Submission(byte[] encodedCommand, int minFeatureLevel, CompletableFuture<Object> response) {}
 
     private final Environment environment;
     private final ReplicatedLog log;
     private final CommandProcessor processor;
-    private final Supplier<RunningTransactions> runningTransactions;
+    private final IntSupplier runningPushCount;
     private final long startIndex;
     private final long leaderNonce;
     private final long startNanos;
     private final long startLogTimeMillis;
     private final Queue<Submission> queue = new ArrayDeque<>();
     private long queuedBytes;
-    private long lastAppendNanos;
     private int inFlightEntryCount;
     private boolean flushQueued;
     private @Nullable Cancellable flushTimer;
 
+    /// @param runningPushCount counts the pushes that started recently and have not committed, queued ones included
     public CommandBatcher(
-            Environment environment,
-            ReplicatedLog log,
-            CommandProcessor processor,
-            Supplier<RunningTransactions> runningTransactions) {
+            Environment environment, ReplicatedLog log, CommandProcessor processor, IntSupplier runningPushCount) {
         this.environment = environment;
         this.log = log;
         this.processor = processor;
         this.startIndex = processor.getStore().getLogIndex();
         this.leaderNonce = environment.random().nextLong(1, Long.MAX_VALUE);
         this.startNanos = environment.scheduler().getNanoTime();
-        this.lastAppendNanos = startNanos;
-        this.runningTransactions = runningTransactions;
+        this.runningPushCount = runningPushCount;
         this.startLogTimeMillis = processor.getStore().getLogTimeMillis();
     }
 
@@ -115,21 +105,10 @@ private static final long ENTRY_INTERVAL_MILLIS = Long.getLong("cinder.entryInte
     }
 
     private Duration computeFlushDelay() {
-        RunningTransactions running = runningTransactions.get();
-        int runningCount = running.openCount() + running.deferredCount();
-        if (queue.size() >= runningCount) {
-            return Duration.ZERO;
-        }
-        long elapsedNanos = environment.scheduler().getNanoTime() - lastAppendNanos;
-        if (ENTRY_INTERVAL_MILLIS >= 0) {
-return Duration.ofMillis(ENTRY_INTERVAL_MILLIS).minusNanos(elapsedNanos);
-}
-return Duration.ofNanos(
-                Math.max(computeDelayNanos(runningCount) - elapsedNanos, computeDelayNanos(running.deferredCount())));
-    }
-
-    private static long computeDelayNanos(int transactionCount) {
-        return DELAY_NANOS_PER_TRANSACTION * Math.clamp(transactionCount - 1L, 0, MAX_COUNTED_TRANSACTIONS);
+        int pushCount = runningPushCount.getAsInt();
+        return queue.size() >= pushCount
+                ? Duration.ZERO
+                : DELAY_PER_PUSH.multipliedBy(Math.min(pushCount - 1, MAX_COUNTED_PUSHES));
     }
 
     private void flushQueue() {
@@ -138,7 +117,6 @@ return Duration.ofNanos(
             flushTimer = null;
         }
         flushQueued = true;
-        lastAppendNanos = environment.scheduler().getNanoTime();
         while (canAppendEntry()) {
             appendEntry(takeSubmissions());
         }

@@ -6,7 +6,6 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
-import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -18,7 +17,6 @@ import io.cinder.storage.file.FileConfig;
 import io.cinder.storage.file.FileKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,7 +37,6 @@ public final class SegmentLog {
     private final FileConfig config;
 
     private final LogFilePool pool;
-    private final SyncPacer pacer;
     private final Deque<Append> queue = new ArrayDeque<>();
     private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
 
@@ -53,8 +50,6 @@ public final class SegmentLog {
 
     private Consumer<LoggedSegment> onDurable = _ -> {};
     private boolean writing;
-    private int writingCount;
-    private @Nullable Cancellable writeTimer;
     private @Nullable ActiveFile activeFile;
     private LogPosition position = LogPosition.atStartOf(0);
 
@@ -70,7 +65,6 @@ public final class SegmentLog {
         this.config = config;
         this.cacheMemory = environment.memory().getPool(MemoryShare.LOG_CACHE).openReservation("cached log files");
         this.queueMemory = queuePool.openReservation("queued appends");
-        this.pacer = new SyncPacer(environment.scheduler());
         this.pool = new LogFilePool(environment, directory, config);
     }
 
@@ -117,9 +111,8 @@ public final class SegmentLog {
                     "The segment log is behind by queuedBytes=%d".formatted(queueMemory.getSizeBytes())));
         }
         queue.add(append);
-        pacer.recordAppend(writingCount + queue.size());
         if (!writing) {
-            scheduleWrite();
+            writeNextBatch();
         }
         return append.result();
     }
@@ -153,26 +146,11 @@ public final class SegmentLog {
         }
     }
 
-    private void scheduleWrite() {
-        writing = false;
-        writingCount = 0;
-        if (queue.isEmpty()) {
+    private void writeNextBatch() {
+        writing = !queue.isEmpty();
+        if (!writing) {
             return;
         }
-        Duration delay = pacer.computeDelay(queue.size(), queueMemory.getSizeBytes());
-        if (delay.isZero()) {
-            writeNextBatch();
-        } else if (writeTimer == null) {
-            writeTimer = environment.scheduler().schedule(delay, this::writeNextBatch);
-        }
-    }
-
-    private void writeNextBatch() {
-        if (writeTimer != null) {
-            writeTimer.cancel();
-            writeTimer = null;
-        }
-        writing = true;
         ActiveFile target = activeFile;
         boolean isMissing = target != null && target.logFile().file().isMissing();
         if (isMissing) {
@@ -191,7 +169,6 @@ public final class SegmentLog {
             return;
         }
         List<Append> batch = takeBatch(target.contents().remaining());
-        writingCount = batch.size();
         Futures.addCallback(
                 environment.workers().submit(WorkClass.LOG_IO, () -> writeBatch(target, batch)),
                 environment.scheduler(),
@@ -228,7 +205,7 @@ public final class SegmentLog {
         position = new LogPosition(
                 target.logFile().file().getNumber(), target.contents().position());
         segments.forEach(onDurable);
-        scheduleWrite();
+        writeNextBatch();
         batch.forEach(append -> append.result().complete(null));
     }
 
@@ -239,7 +216,7 @@ public final class SegmentLog {
                 "Cannot append to the segment log (%s): %s".formatted(diskMonitor.describeSpace(), cause.getMessage()),
                 cause);
         sealActiveFile();
-        scheduleWrite();
+        writeNextBatch();
         batch.forEach(append -> append.result().completeExceptionally(failure));
     }
 
