@@ -7,7 +7,6 @@ import io.cinder.cli.history.Interval;
 import io.cinder.cli.support.RawRequest;
 import io.cinder.cli.support.RawResponse;
 import io.cinder.cli.support.TaskGroup;
-import io.cinder.cli.support.Waits;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -65,7 +64,7 @@ record ReadWorkload(VerifyContext context) implements Workload {
         clients.startTask(() -> {
             while (context.isRunning()) {
                 read.accept(random);
-                Waits.sleepFor(Duration.ofMillis(random.nextInt(MAX_IDLE_MILLIS)));
+                context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
             }
         });
     }

@@ -274,11 +274,12 @@ public final class DistributedQueryEngine implements QueryEngine {
                 session.timeZone(),
                 environment.wallClock().instant(),
                 session.storesResult() ? ExpressionBinder.Mode.STRICT : ExpressionBinder.Mode.QUERY);
+        int featureLevel = metadata.getCachedCatalog().featureLevel();
         // A replica of level 1 cannot compute with unbounded decimals.
-        boolean isExact = session.storesResult()
-                && (getStoredTables(plan).isEmpty()
-                        || metadata.getCachedCatalog().featureLevel() >= FeatureLevel.LEVEL_2);
-        PlanNode root = new PhysicalPlanner(binder, query.constants(), resolved.tables(), deadline::checkActive)
+        boolean isExact =
+                session.storesResult() && (getStoredTables(plan).isEmpty() || featureLevel >= FeatureLevel.LEVEL_2);
+        PlanNode root = new PhysicalPlanner(
+                        binder, query.constants(), resolved.tables(), deadline::checkActive, featureLevel)
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));

@@ -44,7 +44,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param snapshots by qualified name; the other tables are system tables
 record PhysicalPlanner(
-        ExpressionBinder binder, List<Constant> constants, Map<String, TableSnapshot> snapshots, Runnable checkActive) {
+        ExpressionBinder binder,
+        List<Constant> constants,
+        Map<String, TableSnapshot> snapshots,
+        Runnable checkActive,
+        int featureLevel) {
     /// @param storedColumns the outputs of `node` that are stored unchanged, and are therefore computed exactly
     PlanNode translateNode(RelNode node, ImmutableBitSet storedColumns) {
         ImmutableBitSet storedInputs = StoredColumns.findInputColumns(node, storedColumns);
@@ -97,7 +101,7 @@ record PhysicalPlanner(
         TableSnapshot snapshot = snapshots.get(table.getQualifiedName());
         return snapshot == null
                 ? new PlanNode.SystemScan(table.getQualifiedName(), table.columns(), List.of())
-                : Pushdown.scanTable(table.getQualifiedName(), table.columns(), snapshot);
+                : Pushdown.scanTable(table.getQualifiedName(), table.columns(), snapshot, featureLevel);
     }
 
     private static List<Expression> translateCondition(RexTranslator expressions, RexNode condition) {

@@ -5,6 +5,8 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.sql.expression.ChangedFunctions;
 import io.cinder.sql.expression.Expression;
 import java.util.List;
 import java.util.Optional;
@@ -35,8 +37,19 @@ public sealed interface PlanNode {
     }
 
     /// Runs `fragment`, a chain of steps over a [TabletScan], on disjoint sets of tablets and concatenates the results.
+    ///
+    /// @param featureLevel the level that every replica supports
     @TypeId(2)
-    record Gather(String tableName, PlanNode fragment) implements PlanNode {
+    record Gather(String tableName, PlanNode fragment, int featureLevel) implements PlanNode {
+        Gather withFragment(PlanNode newFragment) {
+            return new Gather(tableName, newFragment, featureLevel);
+        }
+
+        /// Returns whether every replica computes the same value for `expression` as this node.
+        boolean canEvaluate(Expression expression) {
+            return featureLevel >= FeatureLevel.LEVEL_2 || !ChangedFunctions.containsChangedCall(expression);
+        }
+
         public TabletScan getScan() {
             return findScan(fragment);
         }

@@ -32,21 +32,27 @@ public final class Pushdown {
 
     private Pushdown() {}
 
-    public static PlanNode scanTable(String tableName, List<Column> columns, TableSnapshot snapshot) {
+    public static PlanNode scanTable(String tableName, List<Column> columns, TableSnapshot snapshot, int featureLevel) {
         var scan = new TabletScan(columns, List.of(), snapshot.removals(), snapshot.logIndex());
-        return new Gather(tableName, new Project(scan, scan.createReferences()));
+        return new Gather(tableName, new Project(scan, scan.createReferences()), featureLevel);
     }
 
     public static PlanNode addFilter(PlanNode input, List<Expression> conditions) {
         return switch (input) {
-            case Gather(String tableName, Project(TabletScan scan, List<Expression> outputs)) -> {
+            case Gather gather
+            when !conditions.stream().allMatch(gather::canEvaluate) ->
+                new PlanNode.Filter(
+                        addFilter(
+                                gather,
+                                conditions.stream().filter(gather::canEvaluate).toList()),
+                        conditions.stream()
+                                .filter(condition -> !gather.canEvaluate(condition))
+                                .toList());
+            case Gather gather
+            when gather.fragment() instanceof Project(TabletScan scan, List<Expression> outputs) -> {
                 List<Expression> combined = ImmutableList.copyOf(
                         Iterables.concat(scan.conditions(), inlineExpressions(conditions, outputs)));
-                yield new Gather(
-                        tableName,
-                        new Project(
-                                new TabletScan(scan.columns(), combined, scan.removals(), scan.snapshotIndex()),
-                                outputs));
+                yield gather.withFragment(new Project(new TabletScan(scan.columns(), combined, scan.removals(), scan.snapshotIndex()), outputs));
             }
             case Project project ->
                 new Project(
@@ -62,8 +68,11 @@ public final class Pushdown {
         if (expressions.equals(input.createReferences())) {
             return input;
         }
-        if (input instanceof Gather(String tableName, Project(TabletScan scan, List<Expression> outputs))) {
-            return new Gather(tableName, pruneColumns(scan, inlineExpressions(expressions, outputs)));
+        if (input instanceof Gather gather
+                && gather.fragment() instanceof Project(TabletScan scan, List<Expression> outputs)) {
+            return expressions.stream().allMatch(gather::canEvaluate)
+                    ? gather.withFragment(pruneColumns(scan, inlineExpressions(expressions, outputs)))
+                    : addLocalProject(gather, expressions);
         }
         return new Project(input, expressions);
     }
@@ -80,15 +89,13 @@ public final class Pushdown {
                 .toList();
         List<Aggregation> partialCalls =
                 aggregations.stream().filter(call -> !call.distinct()).toList();
-        var partial = new Gather(
-                gather.tableName(),
-                new PlanNode.Aggregate(
-                        gather.fragment(),
-                        partialKeys,
-                        partialCalls.stream()
-                                .map(call -> call.withInput(call.arguments(), Aggregation.Phase.PARTIAL))
-                                .toList(),
-                        true));
+        var partial = gather.withFragment(new PlanNode.Aggregate(
+                gather.fragment(),
+                partialKeys,
+                partialCalls.stream()
+                        .map(call -> call.withInput(call.arguments(), Aggregation.Phase.PARTIAL))
+                        .toList(),
+                true));
 
         List<Expression> partialColumns = partial.createReferences();
         UnaryOperator<List<Expression>> findKeys = expressions -> expressions.stream()
@@ -122,9 +129,22 @@ public final class Pushdown {
                 node -> keys.isEmpty() ? new PlanNode.Limit(node, 0, end) : new PlanNode.Sort(node, keys, end);
         PlanNode sorted = takeFirstRows.apply(
                 input instanceof Gather gather && end <= MAX_TOP_ROW_COUNT
-                        ? new Gather(gather.tableName(), takeFirstRows.apply(gather.fragment()))
+                        ? gather.withFragment(takeFirstRows.apply(gather.fragment()))
                         : input);
         return offset == 0 ? sorted : new PlanNode.Limit(sorted, offset, end);
+    }
+
+    /// The replicas only select the columns that `expressions` use.
+    private static Project addLocalProject(Gather input, List<Expression> expressions) {
+        List<Expression> usedColumns = expressions.stream()
+                .flatMapToInt(Expression::streamColumnIndexes)
+                .distinct()
+                .mapToObj(input.createReferences()::get)
+                .toList();
+        return new Project(
+                addProject(input, usedColumns),
+                replaceReferences(
+                        expressions, column -> new Expression.Reference(usedColumns.indexOf(column), column.type())));
     }
 
     private static List<Expression> inlineExpressions(List<Expression> expressions, List<Expression> inputs) {

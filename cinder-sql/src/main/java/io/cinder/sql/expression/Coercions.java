@@ -18,7 +18,9 @@ public final class Coercions {
         if (expression.type().equals(type)) {
             return expression;
         }
-        return ConstantFolder.foldCall(new Call("cast", List.of(HexLiterals.resolveLiteral(expression, type)), type));
+        String function =
+                ChangedFunctions.isFloatToText(expression.type(), type) ? ChangedFunctions.FLOAT_TO_TEXT : "cast";
+        return ConstantFolder.foldCall(new Call(function, List.of(HexLiterals.resolveLiteral(expression, type)), type));
     }
 
     static DataType findCommonType(List<Expression> expressions) {

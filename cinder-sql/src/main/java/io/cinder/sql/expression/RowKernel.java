@@ -21,9 +21,15 @@ final class RowKernel implements Evaluator {
     RowKernel(Expression.Call call, StringMeter meter) {
         this.meter = meter;
         this.call = call;
-        this.body = call.function().equals("cast")
-                ? row -> row.values()[0]
-                : FunctionLibrary.getFunction(call.function()).bodyFactory().get();
+        this.body = switch (call.function()) {
+            case "cast" ->
+                ChangedFunctions.isFloatToText(call.arguments().getFirst().type(), call.type())
+                        ? row -> row.values()[0].toString()
+                        : row -> row.values()[0];
+            case ChangedFunctions.FLOAT_TO_TEXT -> row -> row.values()[0];
+            default ->
+                FunctionLibrary.getFunction(call.function()).bodyFactory().get();
+        };
     }
 
     @Override

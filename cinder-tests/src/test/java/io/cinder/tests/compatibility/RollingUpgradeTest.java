@@ -69,6 +69,7 @@ class RollingUpgradeTest {
 
         // Nodes come first here and last in the second upgrade, so that each release leads nodes of the other.
         addReplacements(List.of(nodes.getFirst()), Release.CURRENT);
+        steps.add(this::assertAnswersDependOnlyOnReleaseOfPlanner);
         addReplacements(nodes.subList(1, 3), Release.CURRENT);
         steps.add(() -> assertFinalizeIsBlockedBy(localCluster.findLeader()));
         addReplacements(coordinators.subList(0, 2), Release.CURRENT);
@@ -133,6 +134,21 @@ class RollingUpgradeTest {
         batchCount += 2;
         items.assertEveryReplicaHasBatches(batchCount);
         items.assertLookupFindsRow(batchCount * BATCH_ROW_COUNT - 1);
+    }
+
+    private void assertAnswersDependOnlyOnReleaseOfPlanner() {
+        var currentNode = new ItemsTable(cluster, database, 0);
+        var previousNode = new ItemsTable(cluster, database, 1);
+        String castQuery = "SELECT CAST(volume * 4 AS CHAR), id FROM items WHERE id = 1";
+        previousNode.assertEveryReplicaReturns(castQuery, List.of(List.of("5.0", "1")));
+        currentNode.assertEveryReplicaReturns(castQuery, List.of(List.of("5", "1")));
+        for (String condition : List.of(
+                "CONCAT(volume * 4, '') = '5'",
+                "STR_TO_DATE(CONCAT('202011', id), '%Y%m%d') IS NULL",
+                "DATE_FORMAT(sold_on, IF(discount < 0, 'yyyy', 'MM')) = '2027'")) {
+            currentNode.assertEveryReplicaReturns(
+                    "SELECT COUNT(*) FROM items WHERE stock_change + 1 = 0 AND " + condition, List.of(List.of("1")));
+        }
     }
 
     private void assertFinalizeIsBlockedBy(LocalProcess process) {

@@ -1,0 +1,31 @@
+package io.cinder.sql.expression;
+
+import io.cinder.core.schema.DataType;
+
+/// The calls whose results differ from those of release 0.1.0. During an upgrade, a query must have the meaning that
+/// its planner's release gives it, whichever replicas answer.
+public final class ChangedFunctions {
+    /// Gives `42`. Only a planner of release 0.1.0 requests this conversion as `cast`, which still gives `42.0`.
+    static final String FLOAT_TO_TEXT = "float to text";
+
+    private ChangedFunctions() {}
+
+    /// Returns whether a replica of release 0.1.0 could compute another value for `expression`.
+    public static boolean containsChangedCall(Expression expression) {
+        return expression instanceof Expression.Call call
+                && (isChangedCall(call) || call.arguments().stream().anyMatch(ChangedFunctions::containsChangedCall));
+    }
+
+    static boolean isFloatToText(DataType source, DataType target) {
+        return TypeRules.isFloatingPoint(source) && TypeRules.isString(target);
+    }
+
+    private static boolean isChangedCall(Expression.Call call) {
+        return switch (call.function()) {
+            case FLOAT_TO_TEXT, "str_to_date" -> true;
+            // The planner has already translated a constant pattern.
+            case "date_format" -> !(call.arguments().getLast() instanceof Expression.Constant);
+            default -> false;
+        };
+    }
+}
