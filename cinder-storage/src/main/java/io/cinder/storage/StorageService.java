@@ -214,7 +214,7 @@ public final class StorageService {
         }
         lifecycle.addComponent(maintenance::start, maintenance::stop);
         lifecycle.addStopAction(repairs::stop);
-lifecycle.addStopAction(verifier::stop);
+        lifecycle.addStopAction(verifier::stop);
         lifecycle.addStopAction(subscriber::stop);
         lifecycle.addStopAction(disks::stop);
     }

@@ -68,9 +68,11 @@ class CompactionBacklogThrottleTest {
                 List.of(new TabletManifest(TABLET, 1, 1), new TabletManifest(new TabletId(2), 1, 1));
         TransactionId transactionId = beginLoad();
 
-        assertThat(simulation.await(throttle.awaitCapacity(transactionId, parts))).containsExactly(TABLET);
+        assertThat(simulation.await(throttle.awaitCapacity(transactionId, parts)))
+                .containsExactly(TABLET);
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(simulation.await(throttle.awaitCapacity(transactionId, parts))).isEmpty();
+        assertThat(simulation.await(throttle.awaitCapacity(transactionId, parts)))
+                .isEmpty();
     }
 
     private TransactionId beginLoad() {

@@ -92,7 +92,8 @@ public final class LoadAdmission {
             long minShareBytes = flow.key.sizeClass() == FlowKey.SizeClass.SMALL && userFreeBytes > -capacityBytes / 4
                     ? chunkBytes
                     : 0;
-            boolean hasCapacity = flow.usedBytes < Math.min(Math.max(userFreeBytes, minShareBytes), flow.getWindowBytes());
+            boolean hasCapacity =
+                    flow.usedBytes < Math.min(Math.max(userFreeBytes, minShareBytes), flow.getWindowBytes());
             if (hasCapacity && (selected == null || getUserBytes(flow) < getUserBytes(selected))) {
                 selected = flow;
             }

@@ -1,6 +1,5 @@
 package io.cinder.load.push;
 
-import java.util.random.RandomGenerator;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
@@ -13,6 +12,7 @@ import io.cinder.protocol.transaction.LabelState;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,7 +48,7 @@ public final class StreamLoadLabels {
                                         .formatted(databaseName, tableName, TableDefinition.UNLABELLED_LOADS_PROPERTY));
                     }
                     RandomGenerator random = loader.node().environment().random();
-return new Label(new UUID(random.nextLong(), random.nextLong()).toString());
+                    return new Label(new UUID(random.nextLong(), random.nextLong()).toString());
                 });
     }
 

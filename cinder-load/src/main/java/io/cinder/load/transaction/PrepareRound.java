@@ -199,7 +199,8 @@ final class PrepareRound {
                     destination,
                     response.refusedTabletIds().isEmpty()
                             ? "it could not obtain all segments"
-                            : "compaction is behind, or a disk is unavailable, for tabletIds=" + response.refusedTabletIds());
+                            : "compaction is behind, or a disk is unavailable, for tabletIds="
+                                    + response.refusedTabletIds());
         }
     }
 

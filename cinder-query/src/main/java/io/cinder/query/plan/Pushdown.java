@@ -52,7 +52,8 @@ public final class Pushdown {
             when gather.fragment() instanceof Project(TabletScan scan, List<Expression> outputs) -> {
                 List<Expression> combined = ImmutableList.copyOf(
                         Iterables.concat(scan.conditions(), inlineExpressions(conditions, outputs)));
-                yield gather.withFragment(new Project(new TabletScan(scan.columns(), combined, scan.removals(), scan.snapshotIndex()), outputs));
+                yield gather.withFragment(new Project(
+                        new TabletScan(scan.columns(), combined, scan.removals(), scan.snapshotIndex()), outputs));
             }
             case Project project ->
                 new Project(

@@ -50,8 +50,8 @@ public final class DiskFailureDetector {
         boolean succeeded;
         int contradictingCount;
 
-/// Doubles with each return, because a disk can pass the probe and still fail every checkpoint.
-int recoveryIntervalCount = INTERVAL_COUNT;
+        /// Doubles with each return, because a disk can pass the probe and still fail every checkpoint.
+        int recoveryIntervalCount = INTERVAL_COUNT;
 
         Probe(StorageDisk disk) {
             this.disk = disk;
@@ -139,7 +139,8 @@ int recoveryIntervalCount = INTERVAL_COUNT;
                 ? probe.succeeded
                 : !isWorking(probe) && probes.stream().anyMatch(this::isWorking);
         probe.contradictingCount = contradicts ? probe.contradictingCount + 1 : 0;
-        if (probe.contradictingCount < (disk.getState() == StorageDisk.State.FAILED ? probe.recoveryIntervalCount : INTERVAL_COUNT)) {
+        if (probe.contradictingCount
+                < (disk.getState() == StorageDisk.State.FAILED ? probe.recoveryIntervalCount : INTERVAL_COUNT)) {
             return;
         }
         probe.contradictingCount = 0;
@@ -159,7 +160,7 @@ int recoveryIntervalCount = INTERVAL_COUNT;
             case FAILED -> {
                 LOG.warn("disk={} works again", disk.getName());
                 probe.recoveryIntervalCount *= 2;
-disk.markOnline();
+                disk.markOnline();
                 replicas.unmaskRowsets(disk);
             }
         }

@@ -25,7 +25,7 @@ public final class RowsetVerifier {
     private final Scheduler scheduler;
     private final SegmentStore segments;
     private final ReplicaStore replicas;
-private boolean isStopped;
+    private boolean isStopped;
 
     public RowsetVerifier(Scheduler scheduler, SegmentStore segments, ReplicaStore replicas) {
         this.scheduler = scheduler;
@@ -34,9 +34,11 @@ private boolean isStopped;
     }
 
     /// Masks nothing from now on, because reads of a stopping node fail on its closed files.
-public void stop() { isStopped = true; }
+    public void stop() {
+        isStopped = true;
+    }
 
-/// Verifies segments of an installed rowset in a worker, and masks the rowset if one is corrupt or unreadable.
+    /// Verifies segments of an installed rowset in a worker, and masks the rowset if one is corrupt or unreadable.
     ///
     /// @param onFinished runs afterwards, whatever the outcome
     public void verifySegments(Replica replica, Rowset rowset, List<StoredSegment> selected, Runnable onFinished) {

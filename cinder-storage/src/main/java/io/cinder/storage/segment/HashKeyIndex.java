@@ -60,13 +60,15 @@ record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {
     ///
     /// @param offset that of the first page in `source`
     void addRowGroups(SegmentSource source, long offset, long[] hashes, BitSet rowGroups) {
-// Many hashes would read most pages, some repeatedly, and soon select every row group.
-boolean readsAllPages = hashes.length > pageCount;
-SegmentSource pages = readsAllPages ? SegmentSource.of(readAllPages(source, offset)) : source;
-for (int index = 0; index < hashes.length && rowGroups.cardinality() < wordCounts.length; index++) { addRowGroups(pages, readsAllPages ? 0 : offset, hashes[index], rowGroups); }
-}
+        // Many hashes would read most pages, some repeatedly, and soon select every row group.
+        boolean readsAllPages = hashes.length > pageCount;
+        SegmentSource pages = readsAllPages ? SegmentSource.of(readAllPages(source, offset)) : source;
+        for (int index = 0; index < hashes.length && rowGroups.cardinality() < wordCounts.length; index++) {
+            addRowGroups(pages, readsAllPages ? 0 : offset, hashes[index], rowGroups);
+        }
+    }
 
-private void addRowGroups(SegmentSource source, long offset, long hash, BitSet rowGroups) {
+    private void addRowGroups(SegmentSource source, long offset, long hash, BitSet rowGroups) {
         int pageIndex = BucketFunction.scaleHash(hash, pageCount);
         ByteReader page =
                 openPage(source.readRange(offset + getPageOffset(pageIndex), getPageLength(pageIndex)), 0, pageIndex);
@@ -91,9 +93,11 @@ private void addRowGroups(SegmentSource source, long offset, long hash, BitSet r
         }
     }
 
-    private ByteBuffer readAllPages(SegmentSource source, long offset) { return source.readRange(offset, Math.toIntExact(getPageOffset(pageCount))); }
+    private ByteBuffer readAllPages(SegmentSource source, long offset) {
+        return source.readRange(offset, Math.toIntExact(getPageOffset(pageCount)));
+    }
 
-private ByteReader openPage(ByteBuffer bytes, int offset, int pageIndex) {
+    private ByteReader openPage(ByteBuffer bytes, int offset, int pageIndex) {
         return ByteReader.openSection(bytes, offset, getPageLength(pageIndex), "hash index");
     }
 
