@@ -1,5 +1,8 @@
 package io.cinder.query.plan;
 
+import io.cinder.sql.expression.DateUnit;
+import com.google.common.math.DoubleMath;
+import java.util.Map;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Casts;
@@ -27,6 +30,12 @@ public record ColumnRange(
         @Nullable Object upper,
         @Nullable List<Object> points) {
     private static final Comparator<Object> ORDER = Casts::compareValues;
+
+/// From this magnitude, several integers are cast to the same DOUBLE.
+private static final double MAX_EXACT_DOUBLE = 0x1p53;
+
+/// The casts that never round up.
+private static final Map<DataType, DateUnit> CAST_UNITS = Map.of(DataType.DATE, DateUnit.DAY, DataType.DATETIME, DateUnit.MICROSECOND);
 
     /// Returns nothing if the conditions do not restrict the column in a form that allows pruning.
     public static Optional<ColumnRange> deriveRange(List<Expression> conditions, int columnIndex) {
@@ -65,18 +74,47 @@ public record ColumnRange(
                     .map(exact -> createRange(comparison, exact, exact, List.of(exact)))
                     .orElse(null);
         }
+        // Some drivers bind every number as a DOUBLE.
         if (operand instanceof Expression.Call cast
                 && cast.function().equals("cast")
-                && cast.arguments().getFirst() instanceof Expression.Reference column
-                && column.columnIndex() == columnIndex) {
-            if (column.type().kind() == TypeKind.DATE && value instanceof LocalDateTime time) {
-                return createRange(comparison, time.toLocalDate(), time.toLocalDate(), null);
-            }
-            if (column.type().kind() == TypeKind.DATETIME && value instanceof LocalDate date) {
-                return createRange(comparison, date.atStartOfDay(), date.atTime(LocalTime.MAX), null);
-            }
+                && cast.type().equals(DataType.DOUBLE)
+                && TypeRules.isInteger(cast.arguments().getFirst().type())
+                && value instanceof Double number
+                && Math.abs(number) < MAX_EXACT_DOUBLE
+                && DoubleMath.isMathematicalInteger(number)) {
+            return deriveFromComparison(comparison, cast.arguments().getFirst(), number.longValue(), columnIndex);
         }
-        return null;
+        return switch (value) {
+            case LocalDateTime time -> deriveFromTimes(comparison, operand, time, time, columnIndex);
+            case LocalDate date -> deriveFromTimes(comparison, operand, date.atStartOfDay(), date.atStartOfDay(), columnIndex);
+            default -> null;
+        };
+    }
+
+    /// Maps the inclusive bounds of `operand` to those of the column, through monotonic functions.
+    private static @Nullable ColumnRange deriveFromTimes(
+            Comparison comparison, Expression operand, LocalDateTime lower, LocalDateTime upper, int columnIndex) {
+        if (!TypeRules.isTemporal(operand.type()) || lower.getYear() < 0 || upper.getYear() > Casts.MAX_YEAR) {
+            return null;
+        }
+        if (operand instanceof Expression.Reference column && column.columnIndex() == columnIndex) {
+            return column.type().kind() == TypeKind.DATE
+                    ? createRange(comparison, lower.toLocalDate(), upper.toLocalDate(), null)
+                    : createRange(comparison, lower, upper, null);
+        }
+        return operand instanceof Expression.Call call
+                ? findTruncationUnit(call)
+                        .map(unit -> deriveFromTimes(comparison, call.arguments().getLast(), unit.truncateTime(lower), unit.getPeriodEnd(upper), columnIndex))
+                        .orElse(null)
+                : null;
+    }
+
+    private static Optional<DateUnit> findTruncationUnit(Expression.Call call) {
+        return switch (call.function()) {
+            case "date_trunc" -> DateUnit.findUnit(call.arguments().getFirst());
+            case "cast" -> Optional.ofNullable(CAST_UNITS.get(call.type()));
+            default -> Optional.empty();
+        };
     }
 
     private static ColumnRange createRange(

@@ -1,5 +1,6 @@
 package io.cinder.query.routing;
 
+import io.cinder.query.plan.PartitionKeys;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -63,23 +64,11 @@ public final class TabletSelector {
 
     private static Collection<PartitionSnapshot> selectPartitions(TableSnapshot table, PlanNode.TabletScan scan) {
         Partitioning partitioning = table.descriptor().getSchema().partitioning();
-        ColumnRange range = partitioning == null
-                ? null
-                : scan.findRange(partitioning.columnId()).orElse(null);
-        if (partitioning == null || range == null) {
-            return table.partitions().values();
-        }
-        long firstKey = range.lower() == null ? Long.MIN_VALUE : getPartitionKey(partitioning, range.lower());
-        long lastKey = range.upper() == null ? Long.MAX_VALUE : getPartitionKey(partitioning, range.upper());
-        return firstKey > lastKey
-                ? List.of()
-                : table.partitions().subMap(firstKey, true, lastKey, true).values();
-    }
-
-    private static long getPartitionKey(Partitioning partitioning, Object value) {
-        return Values.encodeDateTime(
-                partitioning.unit().getPeriodStart((LocalDateTime) Casts.castValue(value, DataType.DATETIME)));
-    }
+if (partitioning == null) { return table.partitions().values(); }
+return PartitionKeys.deriveKeys(scan, partitioning).asRanges().stream()
+.flatMap(keys -> table.partitions().subMap(keys.lowerEndpoint(), true, keys.upperEndpoint(), true).values().stream())
+.toList();
+}
 
     private static BitSet selectBuckets(long @Nullable [] hashes, int bucketCount) {
         var buckets = new BitSet();

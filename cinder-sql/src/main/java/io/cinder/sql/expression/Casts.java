@@ -32,7 +32,7 @@ public final class Casts {
     private static final Pattern OFFSET_DATETIME =
             Pattern.compile("(?<local>" + DATETIME.pattern() + ") ?(?<offset>Z|[-+]\\d\\d(?::?\\d\\d)?)");
     private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[-+]?inf(?:inity)?");
-    static final int MAX_YEAR = 9999;
+    public static final int MAX_YEAR = 9999;
 
     /// Covers every double, and keeps text such as 1e999999999 from allocating a huge number.
     private static final int MAX_DIGIT_COUNT = 400;

@@ -36,7 +36,7 @@ public enum DateUnit {
         return Enums.getIfPresent(DateUnit.class, name.toUpperCase(Locale.ROOT)).toJavaUtil();
     }
 
-    static Optional<DateUnit> findUnit(Expression expression) {
+    public static Optional<DateUnit> findUnit(Expression expression) {
         return expression instanceof Expression.Constant constant && constant.getValue() instanceof String name
                 ? findUnit(name)
                 : Optional.empty();
@@ -60,7 +60,12 @@ public enum DateUnit {
                 : OptionalLong.empty();
     }
 
-    LocalDateTime truncateTime(LocalDateTime time) {
+    /// Returns the last microsecond of the period that contains `time`.
+public LocalDateTime getPeriodEnd(LocalDateTime time) {
+return addUnits(truncateTime(time), 1).minus(1, ChronoUnit.MICROS);
+}
+
+public LocalDateTime truncateTime(LocalDateTime time) {
         return isDateBased() ? PartitionUnit.valueOf(name()).getPeriodStart(time) : time.truncatedTo(baseUnit);
     }
 

@@ -48,7 +48,7 @@ public final class TypeRules {
         return type.equals(UNBOUNDED_DECIMAL);
     }
 
-    static boolean isTemporal(DataType type) {
+    public static boolean isTemporal(DataType type) {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.DATETIME;
     }
 
