@@ -1,5 +1,6 @@
 package io.cinder.query;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -23,6 +24,17 @@ class FunctionsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             YEARWEEK('1987-01-01') | 198652
+            DATE_FORMAT('1999-01-01', '%X %V') | 1998 52
+            STR_TO_DATE('2004 42 Monday', '%X %V %W') | 2004-10-18
+            MAKEDATE(2027, 366) | 2028-01-01
+            MAKEDATE(27, 32) | 2027-02-01
+            MAKEDATE(2027, 0) | NULL
+            MAKEDATE(9999, 366) | NULL
+            TIMEDIFF('2027-01-08 12:00:00', '2027-01-07 10:58:57') | 25:01:03
+            TIMEDIFF('2027-01-08', '2027-01-08 00:00:00.25') | -00:00:00.250000
+            REGEXP_REPLACE('a1 b22', '([a-z])([0-9]+)', '\\\\2$\\\\1') | 1$a 22$b
+            REGEXP_REPLACE('aaa', '^a', 'b') | baa
+            REGEXP_REPLACE('ab😀', 'b*', '-') | -a-😀-
             YEARWEEK('2000-01-01') | 199952
             YEARWEEK('2021-01-01', 1) | 202053
             YEARWEEK('2024-12-30', 1) | 202501
@@ -48,7 +60,29 @@ class FunctionsTest {
     }
 
     @Test
-    void concatenatesGroupsInEachSyntax() {
+void bindsRowCountsOfLimit() {
+loadTable(6);
+QuerySession session = SimulatedQueryCluster.createSession(null);
+String sql = "SELECT id FROM t WHERE id > ? ORDER BY id LIMIT ";
+assertThat(cluster.queryRows(sql + "?", session, 0L, 1L)).containsExactly("1");
+assertThat(cluster.queryRows(sql + "?", session, 0L, 2L)).containsExactly("1", "2");
+assertThat(cluster.queryRows(sql + "? OFFSET ?", session, 0L, 1L, 2L)).containsExactly("3");
+assertThat(cluster.queryRows(sql + "?, ?", session, 0L, 1L, 2L)).containsExactly("2", "3");
+assertThatThrownBy(() -> cluster.queryRows(sql + "?", session, 0L, -1L)).hasMessageContaining("non-negative integer");
+}
+
+@Test
+void refusesNewFunctionsOnReplicasAtLevel1() {
+loadTable(2);
+cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_1);
+assertThat(cluster.queryRows("SELECT MAKEDATE(2027, MAX(id)) FROM t")).containsExactly("2027-01-01");
+for (String call : List.of("MAKEDATE(2027, id)", "DATE_FORMAT(FROM_UNIXTIME(id), '%X')")) {
+assertThatThrownBy(() -> cluster.queryRows("SELECT MAX(" + call + ") FROM t")).hasMessageContaining("needs featureLevel=2");
+}
+}
+
+@Test
+void concatenatesGroupsInEachSyntax() {
         loadTable(4);
         assertThat(cluster.queryRows("""
                 SELECT GROUP_CONCAT(id ORDER BY id DESC SEPARATOR '; '), GROUP_CONCAT(DISTINCT id DIV 2, '' ORDER BY id DIV 2),

@@ -65,6 +65,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     private boolean corruptsNextRead;
     private int corruptionReportCount;
     private long catalogVersion;
+private int featureLevel = FeatureLevel.SUPPORTED;
     private long lastTransactionId = 100;
 
     InMemoryTables(List<Address> addresses) {
@@ -103,7 +104,9 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
         });
     }
 
-    TableSchema getSchema(String tableName) {
+    void setFeatureLevel(int level) { featureLevel = level; }
+
+TableSchema getSchema(String tableName) {
         return tables.get(tableName).descriptor().getSchema();
     }
 
@@ -223,7 +226,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                 catalogVersion,
                 List.of(DATABASE),
                 tables.values().stream().map(TableSnapshot::descriptor).toList(),
-                FeatureLevel.SUPPORTED);
+                featureLevel);
         Map<TableId, TableSnapshot> snapshots = new HashMap<>();
         tableIds.forEach(tableId -> findCachedTable(tableId).ifPresent(table -> snapshots.put(tableId, table)));
         return CompletableFuture.completedFuture(new ClusterSnapshot(lastTransactionId, cachedCatalog, snapshots));

@@ -1,5 +1,6 @@
 package io.cinder.query.engine;
 
+import io.cinder.query.plan.FragmentFeatures;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -283,7 +284,8 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
-        if (!query.isExplain()) {
+        FragmentFeatures.checkPlan(root, metadata.getCachedCatalog().featureLevel());
+if (!query.isExplain()) {
             return root;
         }
         List<PlanNode> lines = PlanFormatter.formatPlan(root, countTablets).stream()

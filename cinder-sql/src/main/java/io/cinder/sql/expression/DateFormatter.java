@@ -1,5 +1,7 @@
 package io.cinder.sql.expression;
 
+import java.time.temporal.WeekFields;
+import java.time.DayOfWeek;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.time.format.DateTimeFormatter;
@@ -11,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /// MySQL's DATE_FORMAT. It keeps the last compiled format, so it is not thread-safe.
 final class DateFormatter implements ScalarFunction.Body {
-    private @Nullable String format;
+    static final WeekFields SUNDAY_WEEKS = WeekFields.of(DayOfWeek.SUNDAY, 7);
+
+private @Nullable String format;
     private DateTimeFormatter formatter = compileFormat("", new DateTimeFormatterBuilder());
 
     @Override
@@ -61,7 +65,9 @@ final class DateFormatter implements ScalarFunction.Body {
             case 'r' -> builder.appendPattern("hh:mm:ss a");
             case 'v' -> builder.appendValue(IsoFields.WEEK_OF_WEEK_BASED_YEAR, 2);
             case 'x' -> builder.appendValue(IsoFields.WEEK_BASED_YEAR, 4);
-            case '%' -> builder.appendLiteral(specifier);
+            case 'V' -> builder.appendValue(SUNDAY_WEEKS.weekOfWeekBasedYear(), 2);
+case 'X' -> builder.appendValue(SUNDAY_WEEKS.weekBasedYear(), 4);
+case '%' -> builder.appendLiteral(specifier);
             default ->
                 throw new CinderException(ErrorCode.UNSUPPORTED, "Date formats do not support specifier=%" + specifier);
         }

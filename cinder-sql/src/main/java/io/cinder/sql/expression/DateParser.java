@@ -37,7 +37,7 @@ final class DateParser implements ScalarFunction.Body {
     public @Nullable Object computeValue(Arguments row) {
         if (!row.getString(1).equals(format)) {
             String pattern = DatePatterns.translatePattern(row.getString(1));
-            if (!DatePatterns.hasSpecifier(pattern, "Yyx")) {
+            if (!DatePatterns.hasSpecifier(pattern, "YyxX")) {
                 throw DatePatterns.createError(pattern, "STR_TO_DATE requires a year");
             }
             parser = compileFormat(pattern);
@@ -91,7 +91,8 @@ final class DateParser implements ScalarFunction.Body {
     }
 
     private static LocalDateTime resolveFields(TemporalAccessor fields) {
-        if (fields.isSupported(IsoFields.WEEK_OF_WEEK_BASED_YEAR) && !fields.isSupported(ChronoField.EPOCH_DAY)) {
+        boolean hasWeek = fields.isSupported(IsoFields.WEEK_OF_WEEK_BASED_YEAR) || fields.isSupported(DateFormatter.SUNDAY_WEEKS.weekOfWeekBasedYear());
+if (hasWeek && !fields.isSupported(ChronoField.EPOCH_DAY)) {
             throw new DateTimeException("A week needs a week-based year and a day of the week");
         }
         LocalDate date = Objects.requireNonNullElseGet(

@@ -80,7 +80,8 @@ final class StringFunctions {
                 row -> row.getString(0).endsWith(row.getString(1)));
         registry.addFunction("like", new ScalarFunction(2, 3, _ -> List.of(STRING), _ -> BOOLEAN, LikeMatcher::new));
         registry.addFunction(
-                "regexp_like", new ScalarFunction(2, 2, _ -> List.of(STRING), _ -> BOOLEAN, RegexpMatcher::new));
+                "regexp_like", new ScalarFunction(2, 2, _ -> List.of(STRING), _ -> BOOLEAN, RegexpMatcher::createPredicate));
+registry.addFunction("regexp_replace", new ScalarFunction(3, 3, _ -> List.of(STRING), _ -> STRING, RegexpMatcher::createReplacer));
         registry.addFunction("$trim_both", defineTrim(true, true));
         registry.addFunction("$trim_leading", defineTrim(true, false));
         registry.addFunction("$trim_trailing", defineTrim(false, true));
@@ -191,7 +192,7 @@ final class StringFunctions {
         return sliceText(unit.repeat((int) Math.ceilDiv(length, countCodePoints(unit))), 0, length);
     }
 
-    private static void checkLength(long length) {
+    static void checkLength(long length) {
         if (length > DataType.MAX_STRING_BYTES) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,

@@ -189,7 +189,9 @@ final class QueryNormalizer {
             if (!parameters.hasNext()) {
                 throw createError("the parameter has no value");
             }
-            return addConstant(Constant.of(parameters.next()));
+            Constant value = Constant.of(parameters.next());
+boolean isRowCount = matchesAny(-1, "LIMIT", "OFFSET") || (matchesAny(-1, ",") && matchesAny(-3, "LIMIT"));
+return isRowCount ? formatRowCount(value) : addConstant(value);
         }
         if (token.matches("(")) {
             Scope callScope = matchesAny(-1, "SUBSTRING", "SUBSTR", "POSITION") ? Scope.KEYWORD_ARGUMENTS : Scope.PLAIN;
@@ -200,7 +202,12 @@ final class QueryNormalizer {
         return token.text();
     }
 
-    private String rewriteWord(Token token) {
+    private String formatRowCount(Constant value) {
+if (value.getValue() instanceof Long rowCount && rowCount >= 0) { return rowCount.toString(); }
+throw createError("LIMIT and OFFSET require a non-negative integer, but value=%.40s".formatted(value));
+}
+
+private String rewriteWord(Token token) {
         String word = token.text().toUpperCase(Locale.ROOT);
         if (DateUnit.findUnit(word).isPresent() && !matchesAny(1, "(")) {
             if (scopes.peek() == Scope.INTERVAL && !matchesAny(-1, "INTERVAL")) {
@@ -323,8 +330,8 @@ final class QueryNormalizer {
         return switch (word) {
             case "LEFT", "RIGHT", "FULL" -> matchesAny(distance + 1, "JOIN", "OUTER");
             case "FILTER" -> matchesAny(distance + 1, "(");
-            case "OFFSET" -> peekToken(distance + 1).kind() == Token.Kind.NUMBER;
-            case "CURRENT" -> matchesAny(distance + 1, "ROW");
+            case "OFFSET" -> peekToken(distance + 1).kind() == Token.Kind.NUMBER || matchesAny(distance + 1, "?");
+case "CURRENT" -> matchesAny(distance + 1, "ROW");
             case "NULLS" -> matchesAny(distance + 1, "FIRST", "LAST");
             case "FIRST", "LAST" -> matchesAny(distance - 1, "NULLS");
             default -> KEYWORDS.contains(word);
