@@ -95,7 +95,7 @@ private int featureLevel = FeatureLevel.SUPPORTED;
         tables.replaceAll((_, table) -> {
             table.partitions()
                     .replaceAll((_, partition) ->
-                            new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), true));
+                            new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), true, partition.rowCount()));
             var descriptor = new TableDescriptor(
                     table.descriptor().id(),
                     DATABASE.id(),
@@ -122,7 +122,8 @@ TableSchema getSchema(String tableName) {
             int tabletIndex = schema.hasSharedTablets()
                     ? Math.floorMod(lastTransactionId, schema.bucketCount())
                     : encoded.bucketIndex();
-            long version = ++partition.tabletVersions()[tabletIndex];
+            tables.get(tableName).partitions().put(encoded.partitionKey(), new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), partition.hasSharedTablets(), partition.rowCount() + encoded.rowCount()));
+long version = ++partition.tabletVersions()[tabletIndex];
             segments.get(partition.descriptor().tablets().get(tabletIndex).id())
                     .add(Segment.open(new CorruptibleSource(SegmentSource.of(encoded.bytes())))
                             .bindVersion(version, transactionId));
@@ -135,7 +136,7 @@ TableSchema getSchema(String tableName) {
         NavigableMap<Long, PartitionSnapshot> partitions = tables.get(tableName).partitions();
         Map<Long, PartitionSnapshot> visible = new TreeMap<>(partitions);
         visible.replaceAll((_, partition) -> new PartitionSnapshot(
-                partition.descriptor(), partition.tabletVersions().clone(), partition.hasSharedTablets()));
+                partition.descriptor(), partition.tabletVersions().clone(), partition.hasSharedTablets(), partition.rowCount()));
         loadRows(tableName, rows);
         partitions.clear();
         partitions.putAll(visible);
@@ -182,8 +183,7 @@ TableSchema getSchema(String tableName) {
         }
         return new PartitionSnapshot(
                 new PartitionDescriptor(new PartitionId(segments.size()), key, tablets),
-                new long[bucketCount],
-                schema.hasSharedTablets());
+                new long[bucketCount], schema.hasSharedTablets(), 0);
     }
 
     /// Flips a bit in the next range that any node reads from a load segment.

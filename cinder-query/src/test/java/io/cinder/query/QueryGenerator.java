@@ -47,6 +47,10 @@ final class QueryGenerator {
             SELECT id, NTILE({small} * {small} + 1) OVER (PARTITION BY {column} ORDER BY {column} {direction}, id) FROM t ORDER BY id
             SELECT k, GROUP_CONCAT({string}, {text} ORDER BY {column} DESC, id), GROUP_CONCAT({integer} ORDER BY id) FROM t WHERE {condition} GROUP BY k ORDER BY k
             SELECT k, GROUP_CONCAT(DISTINCT s ORDER BY s), {aggregate} FROM t WHERE {condition} GROUP BY k ORDER BY k
+            SELECT t.id, u.id FROM u {join} t ON {correlation} AND u.id < 20 WHERE {joinFilter}
+            SELECT v.id, u.s, t.id FROM u v, u, t WHERE {correlation} AND v.k = t.k AND v.id < u.id AND {joinFilter}
+            SELECT v.id, u.id, t.id FROM u {join} t ON t.k = u.k {join} u v ON v.id = t.id + u.id
+            SELECT t.id, u.id FROM u {join} t ON (t.k = u.k AND t.id < u.id) OR (u.k = t.k AND t.s = u.s)
             """.lines().toList();
 
     private static final int MAX_DEPTH = 3;

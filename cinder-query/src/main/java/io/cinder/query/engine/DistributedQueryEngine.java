@@ -1,5 +1,7 @@
 package io.cinder.query.engine;
 
+import io.cinder.query.plan.RowEstimator;
+import io.cinder.query.plan.JoinOptimizer;
 import io.cinder.query.plan.FragmentFeatures;
 import static java.util.Objects.requireNonNull;
 
@@ -279,12 +281,13 @@ public final class DistributedQueryEngine implements QueryEngine {
         // A replica of level 1 cannot compute with unbounded decimals.
         boolean isExact =
                 session.storesResult() && (getStoredTables(plan).isEmpty() || featureLevel >= FeatureLevel.LEVEL_2);
-        PlanNode root = new PhysicalPlanner(
+        PlanNode translated = new PhysicalPlanner(
                         binder, query.constants(), resolved.tables(), deadline::checkActive, featureLevel)
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
-        FragmentFeatures.checkPlan(root, metadata.getCachedCatalog().featureLevel());
+        PlanNode root = new JoinOptimizer(binder, new RowEstimator(resolved.tables()), deadline::checkActive).optimizePlan(translated);
+FragmentFeatures.checkPlan(root, metadata.getCachedCatalog().featureLevel());
 if (!query.isExplain()) {
             return root;
         }

@@ -1,5 +1,8 @@
 package io.cinder.query.plan;
 
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.metadata.PartitionSnapshot;
+import java.util.Collection;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -25,8 +28,16 @@ public final class PartitionKeys {
         this.columnIndex = columnIndex;
     }
 
-    /// Returns closed ranges.
-    public static RangeSet<Long> deriveKeys(PlanNode.TabletScan scan, Partitioning partitioning) {
+        public static Collection<PartitionSnapshot> selectPartitions(TableSnapshot table, PlanNode.TabletScan scan) {
+        Partitioning partitioning = table.descriptor().getSchema().partitioning();
+if (partitioning == null) { return table.partitions().values(); }
+return deriveKeys(scan, partitioning).asRanges().stream()
+.flatMap(keys -> table.partitions().subMap(keys.lowerEndpoint(), true, keys.upperEndpoint(), true).values().stream())
+.toList();
+}
+
+/// Returns closed ranges.
+private static RangeSet<Long> deriveKeys(PlanNode.TabletScan scan, Partitioning partitioning) {
         return new PartitionKeys(partitioning, scan.findColumnIndex(partitioning.columnId())).intersectKeys(scan.conditions());
     }
 

@@ -44,7 +44,7 @@ public final class TabletSelector {
         long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds())
                 .orElse(null);
         List<ScanTarget> targets = new ArrayList<>();
-        for (PartitionSnapshot partition : selectPartitions(table, scan)) {
+        for (PartitionSnapshot partition : PartitionKeys.selectPartitions(table, scan)) {
             int bucketCount = partition.tabletVersions().length;
             BitSet buckets = selectBuckets(hashes, bucketCount);
             for (int bucket = 0; bucket < bucketCount; bucket++) {
@@ -61,14 +61,6 @@ public final class TabletSelector {
         }
         return targets;
     }
-
-    private static Collection<PartitionSnapshot> selectPartitions(TableSnapshot table, PlanNode.TabletScan scan) {
-        Partitioning partitioning = table.descriptor().getSchema().partitioning();
-if (partitioning == null) { return table.partitions().values(); }
-return PartitionKeys.deriveKeys(scan, partitioning).asRanges().stream()
-.flatMap(keys -> table.partitions().subMap(keys.lowerEndpoint(), true, keys.upperEndpoint(), true).values().stream())
-.toList();
-}
 
     private static BitSet selectBuckets(long @Nullable [] hashes, int bucketCount) {
         var buckets = new BitSet();
