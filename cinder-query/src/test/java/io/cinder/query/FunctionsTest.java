@@ -1,12 +1,12 @@
 package io.cinder.query;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -60,29 +60,31 @@ class FunctionsTest {
     }
 
     @Test
-void bindsRowCountsOfLimit() {
-loadTable(6);
-QuerySession session = SimulatedQueryCluster.createSession(null);
-String sql = "SELECT id FROM t WHERE id > ? ORDER BY id LIMIT ";
-assertThat(cluster.queryRows(sql + "?", session, 0L, 1L)).containsExactly("1");
-assertThat(cluster.queryRows(sql + "?", session, 0L, 2L)).containsExactly("1", "2");
-assertThat(cluster.queryRows(sql + "? OFFSET ?", session, 0L, 1L, 2L)).containsExactly("3");
-assertThat(cluster.queryRows(sql + "?, ?", session, 0L, 1L, 2L)).containsExactly("2", "3");
-assertThatThrownBy(() -> cluster.queryRows(sql + "?", session, 0L, -1L)).hasMessageContaining("non-negative integer");
-}
+    void bindsRowCountsOfLimit() {
+        loadTable(6);
+        QuerySession session = SimulatedQueryCluster.createSession(null);
+        String sql = "SELECT id FROM t WHERE id > ? ORDER BY id LIMIT ";
+        assertThat(cluster.queryRows(sql + "?", session, 0L, 1L)).containsExactly("1");
+        assertThat(cluster.queryRows(sql + "?", session, 0L, 2L)).containsExactly("1", "2");
+        assertThat(cluster.queryRows(sql + "? OFFSET ?", session, 0L, 1L, 2L)).containsExactly("3");
+        assertThat(cluster.queryRows(sql + "?, ?", session, 0L, 1L, 2L)).containsExactly("2", "3");
+        assertThatThrownBy(() -> cluster.queryRows(sql + "?", session, 0L, -1L))
+                .hasMessageContaining("non-negative integer");
+    }
 
-@Test
-void refusesNewFunctionsOnReplicasAtLevel1() {
-loadTable(2);
-cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_1);
-assertThat(cluster.queryRows("SELECT MAKEDATE(2027, MAX(id)) FROM t")).containsExactly("2027-01-01");
-for (String call : List.of("MAKEDATE(2027, id)", "DATE_FORMAT(FROM_UNIXTIME(id), '%X')")) {
-assertThatThrownBy(() -> cluster.queryRows("SELECT MAX(" + call + ") FROM t")).hasMessageContaining("needs featureLevel=2");
-}
-}
+    @Test
+    void refusesNewFunctionsOnReplicasAtLevel1() {
+        loadTable(2);
+        cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_1);
+        assertThat(cluster.queryRows("SELECT MAKEDATE(2027, MAX(id)) FROM t")).containsExactly("2027-01-01");
+        for (String call : List.of("MAKEDATE(2027, id)", "DATE_FORMAT(FROM_UNIXTIME(id), '%X')")) {
+            assertThatThrownBy(() -> cluster.queryRows("SELECT MAX(" + call + ") FROM t"))
+                    .hasMessageContaining("needs featureLevel=2");
+        }
+    }
 
-@Test
-void concatenatesGroupsInEachSyntax() {
+    @Test
+    void concatenatesGroupsInEachSyntax() {
         loadTable(4);
         assertThat(cluster.queryRows("""
                 SELECT GROUP_CONCAT(id ORDER BY id DESC SEPARATOR '; '), GROUP_CONCAT(DISTINCT id DIV 2, '' ORDER BY id DIV 2),

@@ -65,7 +65,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     private boolean corruptsNextRead;
     private int corruptionReportCount;
     private long catalogVersion;
-private int featureLevel = FeatureLevel.SUPPORTED;
+    private int featureLevel = FeatureLevel.SUPPORTED;
     private long lastTransactionId = 100;
 
     InMemoryTables(List<Address> addresses) {
@@ -94,8 +94,8 @@ private int featureLevel = FeatureLevel.SUPPORTED;
     void shareTablets() {
         tables.replaceAll((_, table) -> {
             table.partitions()
-                    .replaceAll((_, partition) ->
-                            new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), true, partition.rowCount()));
+                    .replaceAll((_, partition) -> new PartitionSnapshot(
+                            partition.descriptor(), partition.tabletVersions(), true, partition.rowCount()));
             var descriptor = new TableDescriptor(
                     table.descriptor().id(),
                     DATABASE.id(),
@@ -104,9 +104,11 @@ private int featureLevel = FeatureLevel.SUPPORTED;
         });
     }
 
-    void setFeatureLevel(int level) { featureLevel = level; }
+    void setFeatureLevel(int level) {
+        featureLevel = level;
+    }
 
-TableSchema getSchema(String tableName) {
+    TableSchema getSchema(String tableName) {
         return tables.get(tableName).descriptor().getSchema();
     }
 
@@ -122,8 +124,16 @@ TableSchema getSchema(String tableName) {
             int tabletIndex = schema.hasSharedTablets()
                     ? Math.floorMod(lastTransactionId, schema.bucketCount())
                     : encoded.bucketIndex();
-            tables.get(tableName).partitions().put(encoded.partitionKey(), new PartitionSnapshot(partition.descriptor(), partition.tabletVersions(), partition.hasSharedTablets(), partition.rowCount() + encoded.rowCount()));
-long version = ++partition.tabletVersions()[tabletIndex];
+            tables.get(tableName)
+                    .partitions()
+                    .put(
+                            encoded.partitionKey(),
+                            new PartitionSnapshot(
+                                    partition.descriptor(),
+                                    partition.tabletVersions(),
+                                    partition.hasSharedTablets(),
+                                    partition.rowCount() + encoded.rowCount()));
+            long version = ++partition.tabletVersions()[tabletIndex];
             segments.get(partition.descriptor().tablets().get(tabletIndex).id())
                     .add(Segment.open(new CorruptibleSource(SegmentSource.of(encoded.bytes())))
                             .bindVersion(version, transactionId));
@@ -136,7 +146,10 @@ long version = ++partition.tabletVersions()[tabletIndex];
         NavigableMap<Long, PartitionSnapshot> partitions = tables.get(tableName).partitions();
         Map<Long, PartitionSnapshot> visible = new TreeMap<>(partitions);
         visible.replaceAll((_, partition) -> new PartitionSnapshot(
-                partition.descriptor(), partition.tabletVersions().clone(), partition.hasSharedTablets(), partition.rowCount()));
+                partition.descriptor(),
+                partition.tabletVersions().clone(),
+                partition.hasSharedTablets(),
+                partition.rowCount()));
         loadRows(tableName, rows);
         partitions.clear();
         partitions.putAll(visible);
@@ -183,7 +196,9 @@ long version = ++partition.tabletVersions()[tabletIndex];
         }
         return new PartitionSnapshot(
                 new PartitionDescriptor(new PartitionId(segments.size()), key, tablets),
-                new long[bucketCount], schema.hasSharedTablets(), 0);
+                new long[bucketCount],
+                schema.hasSharedTablets(),
+                0);
     }
 
     /// Flips a bit in the next range that any node reads from a load segment.

@@ -21,7 +21,13 @@ class JoinOrderTest {
     @Test
     void streamsFactTableInEveryWrittenOrder() {
         for (List<String> tables : Collections2.permutations(List.of("stores", "items", "sales"))) {
-            assertJoin(String.join(", ", tables) + " WHERE sales.store = stores.id AND sales.item = items.id AND items.id < 5", 100, "sales", "items", "stores");
+            assertJoin(
+                    String.join(", ", tables)
+                            + " WHERE sales.store = stores.id AND sales.item = items.id AND items.id < 5",
+                    100,
+                    "sales",
+                    "items",
+                    "stores");
         }
     }
 
@@ -40,12 +46,18 @@ class JoinOrderTest {
     void findsKeyOnlyIfEveryOperandOfOrHasIt() {
         String from = "items i, sales s WHERE (s.item = i.id AND s.id < 3) OR (i.id = s.item AND i.id = 9)";
         assertJoin(from, 23, "sales", "items");
-        assertThat(cluster.queryRows("SELECT COUNT(*) FROM " + from + " OR s.id = 500")).containsExactly("73");
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM " + from + " OR s.id = 500"))
+                .containsExactly("73");
     }
 
     @Test
     void keepsEqualityWhoseOperandSpansTwoTables() {
-        assertJoin("sales, stores, items WHERE sales.store = stores.id AND sales.item = items.id AND sales.id + stores.id = items.item AND items.id < 5", 1, "sales", "items", "stores");
+        assertJoin(
+                "sales, stores, items WHERE sales.store = stores.id AND sales.item = items.id AND sales.id + stores.id = items.item AND items.id < 5",
+                1,
+                "sales",
+                "items",
+                "stores");
     }
 
     private void assertJoin(String from, int rowCount, String... tableOrder) {
@@ -60,7 +72,13 @@ class JoinOrderTest {
     }
 
     private void createTable(String name, int rowCount) {
-        cluster.tables.createTable("CREATE TABLE %s (id INT, store INT, item INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2".formatted(name));
-        cluster.tables.loadRows(name, LongStream.range(0, rowCount).mapToObj(id -> List.of(id, id % 10, id % 50)).toList());
+        cluster.tables.createTable(
+                "CREATE TABLE %s (id INT, store INT, item INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2"
+                        .formatted(name));
+        cluster.tables.loadRows(
+                name,
+                LongStream.range(0, rowCount)
+                        .mapToObj(id -> List.of(id, id % 10, id % 50))
+                        .toList());
     }
 }

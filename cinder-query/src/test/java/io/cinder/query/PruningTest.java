@@ -29,11 +29,17 @@ class PruningTest {
             """)
     void prunesPartitions(String type, String condition, int tabletCount, String rowCount) {
         cluster.tables.createTable(
-                "CREATE TABLE t (ts %s, id INT) DUPLICATE KEY (ts) PARTITION BY date_trunc('day', ts) DISTRIBUTED BY HASH (id) BUCKETS 1".formatted(type));
-        cluster.tables.loadRows("t", LongStream.range(0, 12 * 24).mapToObj(id -> {
-            LocalDateTime time = LocalDateTime.of(2027, 1, 1, 0, 59, 59).plusHours(id);
-            return List.<Object>of(type.equals("DATE") ? time.toLocalDate() : time, id);
-        }).toList());
+                "CREATE TABLE t (ts %s, id INT) DUPLICATE KEY (ts) PARTITION BY date_trunc('day', ts) DISTRIBUTED BY HASH (id) BUCKETS 1"
+                        .formatted(type));
+        cluster.tables.loadRows(
+                "t",
+                LongStream.range(0, 12 * 24)
+                        .mapToObj(id -> {
+                            LocalDateTime time =
+                                    LocalDateTime.of(2027, 1, 1, 0, 59, 59).plusHours(id);
+                            return List.<Object>of(type.equals("DATE") ? time.toLocalDate() : time, id);
+                        })
+                        .toList());
 
         assertScan(condition, tabletCount, rowCount);
     }
@@ -49,13 +55,20 @@ class PruningTest {
             """)
     void prunesBucketsForEveryParameterType(String condition, int tabletCount, String rowCount) {
         cluster.tables.createTable("CREATE TABLE t (id BIGINT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 4");
-        cluster.tables.loadRows("t", LongStream.concat(LongStream.range(0, 100), LongStream.of((1L << 53) + 1)).mapToObj(List::of).toList());
+        cluster.tables.loadRows(
+                "t",
+                LongStream.concat(LongStream.range(0, 100), LongStream.of((1L << 53) + 1))
+                        .mapToObj(List::of)
+                        .toList());
 
         assertScan(condition, tabletCount, rowCount);
     }
 
     private void assertScan(String condition, int tabletCount, String rowCount) {
-        assertThat(cluster.queryRows("EXPLAIN SELECT * FROM t WHERE " + condition).getFirst()).endsWith("tablets=" + tabletCount);
-        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE " + condition)).containsExactly(rowCount);
+        assertThat(cluster.queryRows("EXPLAIN SELECT * FROM t WHERE " + condition)
+                        .getFirst())
+                .endsWith("tablets=" + tabletCount);
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE " + condition))
+                .containsExactly(rowCount);
     }
 }

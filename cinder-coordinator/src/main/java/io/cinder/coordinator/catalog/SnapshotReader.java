@@ -72,7 +72,8 @@ public final class SnapshotReader {
                         partition.getKey(),
                         partition.getStored().layoutIndex() > knownIndex ? partition.toDescriptor() : null,
                         partition.copyTabletVersions(),
-                        catalog.hasSharedTablets(partition), partition.getRowCount()))
+                        catalog.hasSharedTablets(partition),
+                        partition.getRowCount()))
                 .toList();
         return new ReadSnapshot.TableDelta(
                 table.getId(),

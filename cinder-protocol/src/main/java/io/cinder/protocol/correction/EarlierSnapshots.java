@@ -28,7 +28,10 @@ public record EarlierSnapshots(CoordinatorClient coordinator, Duration timeout) 
                     .forEach((key, versions) -> partitions.computeIfPresent(
                             key,
                             (_, partition) -> new PartitionSnapshot(
-                                    partition.descriptor(), versions, partition.hasSharedTablets(), partition.rowCount())));
+                                    partition.descriptor(),
+                                    versions,
+                                    partition.hasSharedTablets(),
+                                    partition.rowCount())));
             Long nextKey = page.nextPartitionKey();
             if (nextKey != null) {
                 return readPages(current, new SnapshotPoint.AtIndex(page.logIndex()), nextKey, partitions);

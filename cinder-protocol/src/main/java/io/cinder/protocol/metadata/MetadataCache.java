@@ -121,7 +121,8 @@ record MetadataCache(
                     () -> requireNonNull(known.get(change.key())).descriptor());
             merged.put(
                     change.key(),
-                    new PartitionSnapshot(descriptor, change.tabletVersions(), change.hasSharedTablets(), change.rowCount()));
+                    new PartitionSnapshot(
+                            descriptor, change.tabletVersions(), change.hasSharedTablets(), change.rowCount()));
         }
         return Collections.unmodifiableNavigableMap(merged);
     }

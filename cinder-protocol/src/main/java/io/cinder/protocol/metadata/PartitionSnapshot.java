@@ -5,4 +5,5 @@ package io.cinder.protocol.metadata;
 /// @param tabletVersions indexed by bucket; 0 for a tablet that no load has touched
 /// @param hasSharedTablets whether a tablet may hold rows of other buckets than its own
 /// @param rowCount an estimate for planning; 0 from a coordinator of 0.1.0
-public record PartitionSnapshot(PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets, long rowCount) {}
+public record PartitionSnapshot(
+        PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets, long rowCount) {}

@@ -38,5 +38,9 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
 
     /// @param descriptor null if only the versions changed
     public record PartitionDelta(
-            long key, @Nullable PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets, long rowCount) {}
+            long key,
+            @Nullable PartitionDescriptor descriptor,
+            long[] tabletVersions,
+            boolean hasSharedTablets,
+            long rowCount) {}
 }

@@ -1,8 +1,5 @@
 package io.cinder.query.engine;
 
-import io.cinder.query.plan.RowEstimator;
-import io.cinder.query.plan.JoinOptimizer;
-import io.cinder.query.plan.FragmentFeatures;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -32,8 +29,11 @@ import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.OperatorFactory;
+import io.cinder.query.plan.FragmentFeatures;
+import io.cinder.query.plan.JoinOptimizer;
 import io.cinder.query.plan.PlanFormatter;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.RowEstimator;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
 import io.cinder.query.routing.TabletSelector;
@@ -286,9 +286,10 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
-        PlanNode root = new JoinOptimizer(binder, new RowEstimator(resolved.tables()), deadline::checkActive).optimizePlan(translated);
-FragmentFeatures.checkPlan(root, metadata.getCachedCatalog().featureLevel());
-if (!query.isExplain()) {
+        PlanNode root = new JoinOptimizer(binder, new RowEstimator(resolved.tables()), deadline::checkActive)
+                .optimizePlan(translated);
+        FragmentFeatures.checkPlan(root, metadata.getCachedCatalog().featureLevel());
+        if (!query.isExplain()) {
             return root;
         }
         List<PlanNode> lines = PlanFormatter.formatPlan(root, countTablets).stream()

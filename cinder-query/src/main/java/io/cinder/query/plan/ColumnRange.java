@@ -1,21 +1,20 @@
 package io.cinder.query.plan;
 
-import io.cinder.sql.expression.DateUnit;
 import com.google.common.math.DoubleMath;
-import java.util.Map;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Comparison;
+import io.cinder.sql.expression.DateUnit;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,12 @@ public record ColumnRange(
         @Nullable List<Object> points) {
     private static final Comparator<Object> ORDER = Casts::compareValues;
 
-/// From this magnitude, several integers are cast to the same DOUBLE.
-private static final double MAX_EXACT_DOUBLE = 0x1p53;
+    /// From this magnitude, several integers are cast to the same DOUBLE.
+    private static final double MAX_EXACT_DOUBLE = 0x1p53;
 
-/// The casts that never round up.
-private static final Map<DataType, DateUnit> CAST_UNITS = Map.of(DataType.DATE, DateUnit.DAY, DataType.DATETIME, DateUnit.MICROSECOND);
+    /// The casts that never round up.
+    private static final Map<DataType, DateUnit> CAST_UNITS =
+            Map.of(DataType.DATE, DateUnit.DAY, DataType.DATETIME, DateUnit.MICROSECOND);
 
     /// Returns nothing if the conditions do not restrict the column in a form that allows pruning.
     public static Optional<ColumnRange> deriveRange(List<Expression> conditions, int columnIndex) {
@@ -86,7 +86,8 @@ private static final Map<DataType, DateUnit> CAST_UNITS = Map.of(DataType.DATE, 
         }
         return switch (value) {
             case LocalDateTime time -> deriveFromTimes(comparison, operand, time, time, columnIndex);
-            case LocalDate date -> deriveFromTimes(comparison, operand, date.atStartOfDay(), date.atStartOfDay(), columnIndex);
+            case LocalDate date ->
+                deriveFromTimes(comparison, operand, date.atStartOfDay(), date.atStartOfDay(), columnIndex);
             default -> null;
         };
     }
@@ -104,7 +105,12 @@ private static final Map<DataType, DateUnit> CAST_UNITS = Map.of(DataType.DATE, 
         }
         return operand instanceof Expression.Call call
                 ? findTruncationUnit(call)
-                        .map(unit -> deriveFromTimes(comparison, call.arguments().getLast(), unit.truncateTime(lower), unit.getPeriodEnd(upper), columnIndex))
+                        .map(unit -> deriveFromTimes(
+                                comparison,
+                                call.arguments().getLast(),
+                                unit.truncateTime(lower),
+                                unit.getPeriodEnd(upper),
+                                columnIndex))
                         .orElse(null)
                 : null;
     }

@@ -27,7 +27,12 @@ public final class FragmentFeatures {
         Stream<Expression> expressions = switch (step) {
             case PlanNode.TabletScan scan -> scan.conditions().stream();
             case PlanNode.Project project -> project.expressions().stream();
-            case PlanNode.Aggregate aggregate -> Stream.concat(aggregate.keys().stream(), aggregate.aggregations().stream().map(Aggregation::arguments).flatMap(List::stream));
+            case PlanNode.Aggregate aggregate ->
+                Stream.concat(
+                        aggregate.keys().stream(),
+                        aggregate.aggregations().stream()
+                                .map(Aggregation::arguments)
+                                .flatMap(List::stream));
             default -> Stream.empty();
         };
         return Stream.concat(expressions, step.getInputs().stream().flatMap(FragmentFeatures::streamExpressions));

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 /// the largest input and holds the others in memory. Columns are numbered across all inputs. Not thread-safe.
 final class JoinGraph {
     /// @param isPreserved whether rows without a match are returned
-    private record Input(PlanNode plan, int index, List<Expression> columns, RowEstimator.Estimate size, boolean isPreserved) {}
+    private record Input(
+            PlanNode plan, int index, List<Expression> columns, RowEstimator.Estimate size, boolean isPreserved) {}
 
     private final ExpressionBinder binder;
     private final RowEstimator estimator;
@@ -57,7 +58,8 @@ final class JoinGraph {
     }
 
     PlanNode buildPlan(List<Expression> outputs) {
-        Input first = Collections.max(pendingInputs, Comparator.comparingDouble(input -> input.size().rowCount()));
+        Input first = Collections.max(
+                pendingInputs, Comparator.comparingDouble(input -> input.size().rowCount()));
         markJoined(first);
         PlanNode plan = first.plan();
         while (!pendingInputs.isEmpty()) {
@@ -65,7 +67,11 @@ final class JoinGraph {
             Input next = Collections.min(pendingInputs, Comparator.comparingDouble(this::estimateFanout));
             plan = joinInput(plan, first.isPreserved(), next);
         }
-        return Pushdown.addProject(plan, outputs.stream().map(output -> renumberColumns(output, joinedColumns)).toList());
+        return Pushdown.addProject(
+                plan,
+                outputs.stream()
+                        .map(output -> renumberColumns(output, joinedColumns))
+                        .toList());
     }
 
     /// Returns the matches per joined row, or infinity without a key. A key is assumed to be unique in the smaller of
@@ -74,7 +80,9 @@ final class JoinGraph {
         return pendingKeys.stream()
                 .flatMap(key -> orientKey(key, input).stream())
                 .flatMapToInt(key -> key.left().streamColumnIndexes())
-                .mapToDouble(column -> Math.min(inputsByColumn.get(column).size().unfilteredRowCount(), input.size().unfilteredRowCount()))
+                .mapToDouble(column -> Math.min(
+                        inputsByColumn.get(column).size().unfilteredRowCount(),
+                        input.size().unfilteredRowCount()))
                 .map(distinctCount -> input.size().rowCount() / Math.max(1, distinctCount))
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);
@@ -83,7 +91,10 @@ final class JoinGraph {
     private PlanNode joinInput(PlanNode left, boolean keepsLeft, Input right) {
         List<JoinKey> keys = pendingKeys.stream()
                 .flatMap(key -> orientKey(key, right).stream())
-                .map(key -> new JoinKey(renumberColumns(key.left(), joinedColumns), renumberColumns(key.right(), right.columns()), key.matchesNulls()))
+                .map(key -> new JoinKey(
+                        renumberColumns(key.left(), joinedColumns),
+                        renumberColumns(key.right(), right.columns()),
+                        key.matchesNulls()))
                 .toList();
         pendingKeys.removeIf(key -> orientKey(key, right).isPresent());
         markJoined(right);
@@ -91,10 +102,14 @@ final class JoinGraph {
             // In this order, one operand of the key has columns of both sides.
             if (isAvailable(key.left()) && isAvailable(key.right())) {
                 pendingKeys.remove(key);
-                pendingConditions.addFirst(binder.bindCall(key.matchesNulls() ? "is not distinct from" : "=", key.left(), key.right()));
+                pendingConditions.addFirst(
+                        binder.bindCall(key.matchesNulls() ? "is not distinct from" : "=", key.left(), key.right()));
             }
         }
-        List<Expression> conditions = pendingConditions.stream().filter(this::isAvailable).map(condition -> renumberColumns(condition, joinedColumns)).toList();
+        List<Expression> conditions = pendingConditions.stream()
+                .filter(this::isAvailable)
+                .map(condition -> renumberColumns(condition, joinedColumns))
+                .toList();
         pendingConditions.removeIf(this::isAvailable);
         return new PlanNode.Join(left, right.plan(), keys, conditions, keepsLeft, right.isPreserved());
     }
@@ -109,7 +124,10 @@ final class JoinGraph {
     private Optional<JoinKey> orientKey(JoinKey key, Input input) {
         return Stream.of(key, swapOperands(key))
                 .filter(candidate -> isAvailable(candidate.left()))
-                .filter(candidate -> candidate.right().streamColumnIndexes().allMatch(column -> getInputIndex(column) == input.index()))
+                .filter(candidate -> candidate
+                        .right()
+                        .streamColumnIndexes()
+                        .allMatch(column -> getInputIndex(column) == input.index()))
                 .findFirst();
     }
 
@@ -128,17 +146,30 @@ final class JoinGraph {
             return List.of();
         }
         return switch (function) {
-            case "and" -> operands.stream().flatMap(operand -> findImpliedKeys(operand).stream()).toList();
-            case "or" -> operands.stream().map(JoinGraph::findImpliedKeys).reduce(JoinGraph::intersectKeys).orElseThrow();
-            case "=" -> operands.stream().allMatch(Expression.Reference.class::isInstance) && TypeRules.hasSameEncoding(operands.getFirst().type(), operands.getLast().type())
-                    ? List.of(new JoinKey(operands.getFirst(), operands.getLast(), false))
-                    : List.of();
+            case "and" ->
+                operands.stream()
+                        .flatMap(operand -> findImpliedKeys(operand).stream())
+                        .toList();
+            case "or" ->
+                operands.stream()
+                        .map(JoinGraph::findImpliedKeys)
+                        .reduce(JoinGraph::intersectKeys)
+                        .orElseThrow();
+            case "=" ->
+                operands.stream().allMatch(Expression.Reference.class::isInstance)
+                                && TypeRules.hasSameEncoding(
+                                        operands.getFirst().type(),
+                                        operands.getLast().type())
+                        ? List.of(new JoinKey(operands.getFirst(), operands.getLast(), false))
+                        : List.of();
             default -> List.of();
         };
     }
 
     private static List<JoinKey> intersectKeys(List<JoinKey> first, List<JoinKey> second) {
-        return first.stream().filter(key -> second.contains(key) || second.contains(swapOperands(key))).toList();
+        return first.stream()
+                .filter(key -> second.contains(key) || second.contains(swapOperands(key)))
+                .toList();
     }
 
     private static JoinKey swapOperands(JoinKey key) {

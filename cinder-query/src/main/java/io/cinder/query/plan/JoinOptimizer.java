@@ -17,11 +17,14 @@ public record JoinOptimizer(ExpressionBinder binder, RowEstimator estimator, Run
             case PlanNode.TabletScan _, PlanNode.SystemScan _, PlanNode.SingleRow _, PlanNode.Gather _ -> node;
             case PlanNode.Filter filter -> new PlanNode.Filter(optimizePlan(filter.input()), filter.conditions());
             case Project project -> new Project(optimizePlan(project.input()), project.expressions());
-            case PlanNode.Aggregate step -> new PlanNode.Aggregate(optimizePlan(step.input()), step.keys(), step.aggregations(), step.partial());
+            case PlanNode.Aggregate step ->
+                new PlanNode.Aggregate(optimizePlan(step.input()), step.keys(), step.aggregations(), step.partial());
             case PlanNode.Sort sort -> new PlanNode.Sort(optimizePlan(sort.input()), sort.keys(), sort.limit());
             case PlanNode.Limit limit -> new PlanNode.Limit(optimizePlan(limit.input()), limit.start(), limit.end());
             case PlanNode.Window window -> new PlanNode.Window(optimizePlan(window.input()), window.call());
-            case PlanNode.UnionAll union -> new PlanNode.UnionAll(union.inputs().stream().map(this::optimizePlan).toList(), union.types());
+            case PlanNode.UnionAll union ->
+                new PlanNode.UnionAll(
+                        union.inputs().stream().map(this::optimizePlan).toList(), union.types());
             case Join join -> estimator.hasRowCounts() ? reorderJoin(join) : join;
         };
     }
@@ -35,8 +38,10 @@ public record JoinOptimizer(ExpressionBinder binder, RowEstimator estimator, Run
     /// Returns the columns of `join` as columns of `graph`.
     private List<Expression> addJoin(JoinGraph graph, Join join) {
         boolean isInner = isInnerJoin(join);
-        List<Expression> left = isInner ? addTree(graph, join.left()) : graph.addInput(optimizePlan(join.left()), join.keepsLeft());
-        List<Expression> right = isInner ? addTree(graph, join.right()) : graph.addInput(optimizePlan(join.right()), join.keepsRight());
+        List<Expression> left =
+                isInner ? addTree(graph, join.left()) : graph.addInput(optimizePlan(join.left()), join.keepsLeft());
+        List<Expression> right =
+                isInner ? addTree(graph, join.right()) : graph.addInput(optimizePlan(join.right()), join.keepsRight());
         List<Expression> columns = ImmutableList.copyOf(Iterables.concat(left, right));
         for (JoinKey key : join.keys()) {
             graph.addKey(new JoinKey(mapColumns(key.left(), left), mapColumns(key.right(), right), key.matchesNulls()));
@@ -51,7 +56,9 @@ public record JoinOptimizer(ExpressionBinder binder, RowEstimator estimator, Run
         }
         if (node instanceof Project project) {
             List<Expression> columns = addTree(graph, project.input());
-            return project.expressions().stream().map(output -> mapColumns(output, columns)).toList();
+            return project.expressions().stream()
+                    .map(output -> mapColumns(output, columns))
+                    .toList();
         }
         return addJoin(graph, (Join) node);
     }
@@ -60,7 +67,9 @@ public record JoinOptimizer(ExpressionBinder binder, RowEstimator estimator, Run
     private static boolean isInnerJoin(PlanNode node) {
         return switch (node) {
             case Join join -> !join.keepsLeft() && !join.keepsRight();
-            case Project project -> project.expressions().stream().allMatch(Expression.Reference.class::isInstance) && isInnerJoin(project.input());
+            case Project project ->
+                project.expressions().stream().allMatch(Expression.Reference.class::isInstance)
+                        && isInnerJoin(project.input());
             default -> false;
         };
     }

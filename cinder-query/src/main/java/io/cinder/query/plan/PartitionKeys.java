@@ -1,8 +1,5 @@
 package io.cinder.query.plan;
 
-import io.cinder.protocol.metadata.TableSnapshot;
-import io.cinder.protocol.metadata.PartitionSnapshot;
-import java.util.Collection;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -10,9 +7,12 @@ import com.google.common.collect.TreeRangeSet;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
+import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Expression;
 import java.time.LocalDateTime;
+import java.util.Collection;
 import java.util.List;
 
 /// Derives the keys of the partitions that a scan can match. Unlike a [ColumnRange], the result keeps the gaps between
@@ -28,22 +28,31 @@ public final class PartitionKeys {
         this.columnIndex = columnIndex;
     }
 
-        public static Collection<PartitionSnapshot> selectPartitions(TableSnapshot table, PlanNode.TabletScan scan) {
+    public static Collection<PartitionSnapshot> selectPartitions(TableSnapshot table, PlanNode.TabletScan scan) {
         Partitioning partitioning = table.descriptor().getSchema().partitioning();
-if (partitioning == null) { return table.partitions().values(); }
-return deriveKeys(scan, partitioning).asRanges().stream()
-.flatMap(keys -> table.partitions().subMap(keys.lowerEndpoint(), true, keys.upperEndpoint(), true).values().stream())
-.toList();
-}
+        if (partitioning == null) {
+            return table.partitions().values();
+        }
+        return deriveKeys(scan, partitioning).asRanges().stream()
+                .flatMap(keys ->
+                        table
+                                .partitions()
+                                .subMap(keys.lowerEndpoint(), true, keys.upperEndpoint(), true)
+                                .values()
+                                .stream())
+                .toList();
+    }
 
-/// Returns closed ranges.
-private static RangeSet<Long> deriveKeys(PlanNode.TabletScan scan, Partitioning partitioning) {
-        return new PartitionKeys(partitioning, scan.findColumnIndex(partitioning.columnId())).intersectKeys(scan.conditions());
+    /// Returns closed ranges.
+    private static RangeSet<Long> deriveKeys(PlanNode.TabletScan scan, Partitioning partitioning) {
+        return new PartitionKeys(partitioning, scan.findColumnIndex(partitioning.columnId()))
+                .intersectKeys(scan.conditions());
     }
 
     private RangeSet<Long> intersectKeys(List<Expression> conditions) {
         RangeSet<Long> keys = TreeRangeSet.create(List.of(ALL_KEYS));
-        conditions.forEach(condition -> keys.removeAll(deriveFromCondition(condition).complement()));
+        conditions.forEach(
+                condition -> keys.removeAll(deriveFromCondition(condition).complement()));
         return keys;
     }
 
@@ -67,7 +76,8 @@ private static RangeSet<Long> deriveKeys(PlanNode.TabletScan scan, Partitioning 
         if (range == null) {
             return ALL_KEYS;
         }
-        boolean excludesUpper = call.function().equals("<") && call.arguments().getFirst() instanceof Expression.Reference;
+        boolean excludesUpper =
+                call.function().equals("<") && call.arguments().getFirst() instanceof Expression.Reference;
         return Range.closed(
                 range.lower() == null ? Long.MIN_VALUE : computeKey(range.lower(), 0),
                 range.upper() == null ? Long.MAX_VALUE : computeKey(range.upper(), excludesUpper ? -1 : 0));

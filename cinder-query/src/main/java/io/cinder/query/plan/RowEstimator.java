@@ -36,7 +36,8 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
     boolean hasRowCounts() {
         return tables.values().stream()
                 .flatMap(table -> table.partitions().values().stream())
-                .allMatch(partition -> partition.rowCount() > 0 || Arrays.stream(partition.tabletVersions()).sum() == 0);
+                .allMatch(partition -> partition.rowCount() > 0
+                        || Arrays.stream(partition.tabletVersions()).sum() == 0);
     }
 
     Estimate estimateRows(PlanNode node) {
@@ -57,8 +58,12 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
             case PlanNode.Filter filter -> applyFilter(estimateStep(filter.input(), scan));
             case PlanNode.Aggregate step when step.keys().isEmpty() -> SINGLE_ROW;
             case PlanNode.Aggregate step when step.partial() -> estimateStep(step.input(), scan);
-            case PlanNode.Aggregate step -> applyFilter(estimateStep(step.input(), scan)).limitRows(MAX_GROUP_COUNT);
-            case PlanNode.Join join -> combineInputs(join.getInputs(), join.keys().isEmpty() ? (left, right) -> Math.max(1, left) * Math.max(1, right) : Math::max);
+            case PlanNode.Aggregate step ->
+                applyFilter(estimateStep(step.input(), scan)).limitRows(MAX_GROUP_COUNT);
+            case PlanNode.Join join ->
+                combineInputs(
+                        join.getInputs(),
+                        join.keys().isEmpty() ? (left, right) -> Math.max(1, left) * Math.max(1, right) : Math::max);
             case PlanNode.UnionAll union -> combineInputs(union.inputs(), Double::sum);
         };
     }
@@ -70,20 +75,26 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
     private Estimate combineInputs(List<PlanNode> inputs, DoubleBinaryOperator operator) {
         return inputs.stream()
                 .map(this::estimateRows)
-                .reduce((first, second) -> new Estimate(operator.applyAsDouble(first.rowCount(), second.rowCount()), operator.applyAsDouble(first.unfilteredRowCount(), second.unfilteredRowCount())))
+                .reduce((first, second) -> new Estimate(
+                        operator.applyAsDouble(first.rowCount(), second.rowCount()),
+                        operator.applyAsDouble(first.unfilteredRowCount(), second.unfilteredRowCount())))
                 .orElse(SINGLE_ROW);
     }
 
     private Estimate estimateScan(PlanNode.Gather gather) {
         TableSnapshot table = requireNonNull(tables.get(gather.tableName()));
         PlanNode.TabletScan scan = gather.getScan();
-        double selectivity = HashKeys.computeHashes(scan, table.descriptor().getSchema().hashColumnIds())
+        double selectivity = HashKeys.computeHashes(
+                        scan, table.descriptor().getSchema().hashColumnIds())
                 .map(hashes -> Math.min(FILTER_SELECTIVITY, hashes.length * HASH_KEY_SELECTIVITY))
                 .orElse(scan.conditions().isEmpty() ? 1 : FILTER_SELECTIVITY);
-        return new Estimate(selectivity * sumRowCounts(PartitionKeys.selectPartitions(table, scan)), sumRowCounts(table.partitions().values()));
+        return new Estimate(
+                selectivity * sumRowCounts(PartitionKeys.selectPartitions(table, scan)),
+                sumRowCounts(table.partitions().values()));
     }
 
     private static double sumRowCounts(Collection<PartitionSnapshot> partitions) {
-        return (double) partitions.stream().mapToLong(PartitionSnapshot::rowCount).sum();
+        return (double)
+                partitions.stream().mapToLong(PartitionSnapshot::rowCount).sum();
     }
 }

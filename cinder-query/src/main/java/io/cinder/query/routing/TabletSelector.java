@@ -1,26 +1,19 @@
 package io.cinder.query.routing;
 
-import io.cinder.query.plan.PartitionKeys;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import io.cinder.core.schema.DataType;
-import io.cinder.core.schema.Partitioning;
-import io.cinder.core.schema.Values;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
-import io.cinder.query.plan.ColumnRange;
 import io.cinder.query.plan.HashKeys;
+import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.sql.expression.Casts;
 import io.cinder.storage.segment.BucketFunction;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

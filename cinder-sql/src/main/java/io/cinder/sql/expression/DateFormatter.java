@@ -1,13 +1,13 @@
 package io.cinder.sql.expression;
 
-import java.time.temporal.WeekFields;
-import java.time.DayOfWeek;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import java.time.DayOfWeek;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
+import java.time.temporal.WeekFields;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class DateFormatter implements ScalarFunction.Body {
     static final WeekFields SUNDAY_WEEKS = WeekFields.of(DayOfWeek.SUNDAY, 7);
 
-private @Nullable String format;
+    private @Nullable String format;
     private DateTimeFormatter formatter = compileFormat("", new DateTimeFormatterBuilder());
 
     @Override
@@ -66,8 +66,8 @@ private @Nullable String format;
             case 'v' -> builder.appendValue(IsoFields.WEEK_OF_WEEK_BASED_YEAR, 2);
             case 'x' -> builder.appendValue(IsoFields.WEEK_BASED_YEAR, 4);
             case 'V' -> builder.appendValue(SUNDAY_WEEKS.weekOfWeekBasedYear(), 2);
-case 'X' -> builder.appendValue(SUNDAY_WEEKS.weekBasedYear(), 4);
-case '%' -> builder.appendLiteral(specifier);
+            case 'X' -> builder.appendValue(SUNDAY_WEEKS.weekBasedYear(), 4);
+            case '%' -> builder.appendLiteral(specifier);
             default ->
                 throw new CinderException(ErrorCode.UNSUPPORTED, "Date formats do not support specifier=%" + specifier);
         }

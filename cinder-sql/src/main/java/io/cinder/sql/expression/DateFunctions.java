@@ -1,8 +1,5 @@
 package io.cinder.sql.expression;
 
-import org.jspecify.annotations.Nullable;
-import java.time.LocalDate;
-import java.time.Duration;
 import static io.cinder.core.schema.DataType.BIGINT;
 import static io.cinder.core.schema.DataType.DATE;
 import static io.cinder.core.schema.DataType.DATETIME;
@@ -13,6 +10,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.TextStyle;
@@ -23,6 +22,7 @@ import java.time.temporal.WeekFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Functions of dates and times. [ExpressionBinder] passes the time zone as the last argument to those that need it.
 final class DateFunctions {
@@ -32,8 +32,8 @@ final class DateFunctions {
 
     static void registerFunctions(FunctionLibrary.Registry registry) {
         registerFields(registry);
-registry.addFunction("makedate", DATE, List.of(BIGINT, BIGINT), DateFunctions::makeDate);
-registry.addFunction("timediff", STRING, List.of(DATETIME, DATETIME), DateFunctions::formatDifference);
+        registry.addFunction("makedate", DATE, List.of(BIGINT, BIGINT), DateFunctions::makeDate);
+        registry.addFunction("timediff", STRING, List.of(DATETIME, DATETIME), DateFunctions::formatDifference);
         registry.addFunction(
                 "last_day",
                 DATE,
@@ -123,24 +123,36 @@ registry.addFunction("timediff", STRING, List.of(DATETIME, DATETIME), DateFuncti
     }
 
     /// As in MySQL, a year below 100 is from 1970 to 2069, and a date out of range is NULL.
-private static @Nullable LocalDate makeDate(Arguments row) {
-long year = row.getLong(0);
-long dayOfYear = row.getLong(1);
-if (year < 0 || year > Casts.MAX_YEAR || dayOfYear < 1 || dayOfYear > Integer.MAX_VALUE) { return null; }
-if (year < 100) { year += year < 70 ? 2000 : 1900; }
-LocalDate date = LocalDate.ofYearDay((int) year, 1).plusDays(dayOfYear - 1);
-return date.getYear() > Casts.MAX_YEAR ? null : date;
-}
+    private static @Nullable LocalDate makeDate(Arguments row) {
+        long year = row.getLong(0);
+        long dayOfYear = row.getLong(1);
+        if (year < 0 || year > Casts.MAX_YEAR || dayOfYear < 1 || dayOfYear > Integer.MAX_VALUE) {
+            return null;
+        }
+        if (year < 100) {
+            year += year < 70 ? 2000 : 1900;
+        }
+        LocalDate date = LocalDate.ofYearDay((int) year, 1).plusDays(dayOfYear - 1);
+        return date.getYear() > Casts.MAX_YEAR ? null : date;
+    }
 
-/// There is no TIME type, so the result is the text of one.
-private static String formatDifference(Arguments row) {
-Duration difference = Duration.between(row.getDateTime(1), row.getDateTime(0));
-Duration length = difference.abs();
-String text = String.format(Locale.ROOT, "%s%02d:%02d:%02d", difference.isNegative() ? "-" : "", length.toHours(), length.toMinutesPart(), length.toSecondsPart());
-return length.toNanosPart() == 0 ? text : String.format(Locale.ROOT, "%s.%06d", text, length.toNanosPart() / 1_000);
-}
+    /// There is no TIME type, so the result is the text of one.
+    private static String formatDifference(Arguments row) {
+        Duration difference = Duration.between(row.getDateTime(1), row.getDateTime(0));
+        Duration length = difference.abs();
+        String text = String.format(
+                Locale.ROOT,
+                "%s%02d:%02d:%02d",
+                difference.isNegative() ? "-" : "",
+                length.toHours(),
+                length.toMinutesPart(),
+                length.toSecondsPart());
+        return length.toNanosPart() == 0
+                ? text
+                : String.format(Locale.ROOT, "%s.%06d", text, length.toNanosPart() / 1_000);
+    }
 
-private static long computeWeek(Arguments row) {
+    private static long computeWeek(Arguments row) {
         WeekFields weeks = getWeekFields(row);
         boolean hasWeekZero = (getWeekMode(row) & 2) == 0;
         return row.getDateTime(0).get(hasWeekZero ? weeks.weekOfYear() : weeks.weekOfWeekBasedYear());

@@ -91,8 +91,9 @@ final class DateParser implements ScalarFunction.Body {
     }
 
     private static LocalDateTime resolveFields(TemporalAccessor fields) {
-        boolean hasWeek = fields.isSupported(IsoFields.WEEK_OF_WEEK_BASED_YEAR) || fields.isSupported(DateFormatter.SUNDAY_WEEKS.weekOfWeekBasedYear());
-if (hasWeek && !fields.isSupported(ChronoField.EPOCH_DAY)) {
+        boolean hasWeek = fields.isSupported(IsoFields.WEEK_OF_WEEK_BASED_YEAR)
+                || fields.isSupported(DateFormatter.SUNDAY_WEEKS.weekOfWeekBasedYear());
+        if (hasWeek && !fields.isSupported(ChronoField.EPOCH_DAY)) {
             throw new DateTimeException("A week needs a week-based year and a day of the week");
         }
         LocalDate date = Objects.requireNonNullElseGet(

@@ -61,11 +61,11 @@ public enum DateUnit {
     }
 
     /// Returns the last microsecond of the period that contains `time`.
-public LocalDateTime getPeriodEnd(LocalDateTime time) {
-return addUnits(truncateTime(time), 1).minus(1, ChronoUnit.MICROS);
-}
+    public LocalDateTime getPeriodEnd(LocalDateTime time) {
+        return addUnits(truncateTime(time), 1).minus(1, ChronoUnit.MICROS);
+    }
 
-public LocalDateTime truncateTime(LocalDateTime time) {
+    public LocalDateTime truncateTime(LocalDateTime time) {
         return isDateBased() ? PartitionUnit.valueOf(name()).getPeriodStart(time) : time.truncatedTo(baseUnit);
     }
 

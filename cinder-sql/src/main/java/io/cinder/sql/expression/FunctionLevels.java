@@ -13,9 +13,12 @@ public final class FunctionLevels {
         }
         Stream<String> features = switch (call.function()) {
             case "regexp_replace", "timediff", "makedate" -> Stream.of("Function '%s'".formatted(call.function()));
-            case "date_format", "str_to_date" -> call.arguments().get(1) instanceof Expression.Constant pattern && pattern.text() != null && DatePatterns.hasSpecifier(pattern.text(), "XV")
-                    ? Stream.of("A date pattern with %X or %V")
-                    : Stream.empty();
+            case "date_format", "str_to_date" ->
+                call.arguments().get(1) instanceof Expression.Constant pattern
+                                && pattern.text() != null
+                                && DatePatterns.hasSpecifier(pattern.text(), "XV")
+                        ? Stream.of("A date pattern with %X or %V")
+                        : Stream.empty();
             default -> Stream.empty();
         };
         return Stream.concat(features, call.arguments().stream().flatMap(FunctionLevels::findLevel2Features));

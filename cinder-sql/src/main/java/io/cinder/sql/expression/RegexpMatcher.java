@@ -1,12 +1,12 @@
 package io.cinder.sql.expression;
 
 import com.google.common.base.Strings;
-import java.util.function.BiFunction;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import java.util.function.BiFunction;
 
 /// A function of a text and a regular expression. It keeps the last compiled pattern, so it is not thread-safe.
 final class RegexpMatcher implements ScalarFunction.Body {
@@ -17,57 +17,68 @@ final class RegexpMatcher implements ScalarFunction.Body {
     private static final Pattern REPETITION = Pattern.compile("(\\)|\\\\E)?\\{(?:\\d+,)?(\\d+),?\\}");
 
     /// Each search may read the rest of the text, so replacing all matches takes quadratic time at worst.
-private static final long MAX_SEARCHED_LENGTH = 1L << 30;
+    private static final long MAX_SEARCHED_LENGTH = 1L << 30;
 
-private final BiFunction<Matcher, Arguments, Object> operation;
-private Pattern pattern = Pattern.compile("");
+    private final BiFunction<Matcher, Arguments, Object> operation;
+    private Pattern pattern = Pattern.compile("");
 
-private RegexpMatcher(BiFunction<Matcher, Arguments, Object> operation) { this.operation = operation; }
+    private RegexpMatcher(BiFunction<Matcher, Arguments, Object> operation) {
+        this.operation = operation;
+    }
 
-static RegexpMatcher createPredicate() { return new RegexpMatcher((matcher, _) -> matcher.find()); }
+    static RegexpMatcher createPredicate() {
+        return new RegexpMatcher((matcher, _) -> matcher.find());
+    }
 
-static RegexpMatcher createReplacer() { return new RegexpMatcher((matcher, row) -> replaceMatches(matcher, row.getString(0), row.getString(2))); }
+    static RegexpMatcher createReplacer() {
+        return new RegexpMatcher((matcher, row) -> replaceMatches(matcher, row.getString(0), row.getString(2)));
+    }
 
-private static String replaceMatches(Matcher matcher, String text, String replacement) {
-var result = new StringBuilder();
-int copiedEnd = 0;
-int offset = 0;
-long searchedLength = 0;
-while (offset <= text.length() && matcher.find(offset)) {
-searchedLength += text.length() - offset;
-if (searchedLength > MAX_SEARCHED_LENGTH) {
-throw new CinderException(ErrorCode.LIMIT_EXCEEDED, "REGEXP_REPLACE has too many matches in a text of length=" + text.length());
-}
-// As in RE2, an empty match directly after another match does not count.
-if (offset == 0 || matcher.end() > copiedEnd) {
-appendReplacement(result.append(text, copiedEnd, matcher.start()), matcher, replacement);
-copiedEnd = matcher.end();
-}
-offset = matcher.end();
-if (matcher.start() == offset) {
-offset += offset < text.length() ? Character.charCount(text.codePointAt(offset)) : 1;
-}
-}
-return result.append(text, copiedEnd, text.length()).toString();
-}
+    private static String replaceMatches(Matcher matcher, String text, String replacement) {
+        var result = new StringBuilder();
+        int copiedEnd = 0;
+        int offset = 0;
+        long searchedLength = 0;
+        while (offset <= text.length() && matcher.find(offset)) {
+            searchedLength += text.length() - offset;
+            if (searchedLength > MAX_SEARCHED_LENGTH) {
+                throw new CinderException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "REGEXP_REPLACE has too many matches in a text of length=" + text.length());
+            }
+            // As in RE2, an empty match directly after another match does not count.
+            if (offset == 0 || matcher.end() > copiedEnd) {
+                appendReplacement(
+                        result.append(text, /* start= */ copiedEnd, /* end= */ matcher.start()), matcher, replacement);
+                copiedEnd = matcher.end();
+            }
+            offset = matcher.end();
+            if (matcher.start() == offset) {
+                offset += offset < text.length() ? Character.charCount(text.codePointAt(offset)) : 1;
+            }
+        }
+        return result.append(text, copiedEnd, text.length()).toString();
+    }
 
-private static void appendReplacement(StringBuilder result, Matcher matcher, String replacement) {
-int offset = 0;
-while (offset < replacement.length()) {
-boolean isEscaped = replacement.charAt(offset) == '\\' && offset + 1 < replacement.length();
-offset += isEscaped ? 2 : 1;
-char character = replacement.charAt(offset - 1);
-int group = character - '0';
-if (!isEscaped || group < 0 || group > 9) {
-result.append(character);
-} else if (group <= matcher.groupCount()) {
-result.append(Strings.nullToEmpty(matcher.group(group)));
-} else {
-throw new CinderException(ErrorCode.INVALID_QUERY, "REGEXP_REPLACE refers to group=%d, but groupCount=%d".formatted(group, matcher.groupCount()));
-}
-StringFunctions.checkLength(result.length());
-}
-}
+    private static void appendReplacement(StringBuilder result, Matcher matcher, String replacement) {
+        int offset = 0;
+        while (offset < replacement.length()) {
+            boolean isEscaped = replacement.charAt(offset) == '\\' && offset + 1 < replacement.length();
+            offset += isEscaped ? 2 : 1;
+            char character = replacement.charAt(offset - 1);
+            int group = character - '0';
+            if (!isEscaped || group < 0 || group > 9) {
+                result.append(character);
+            } else if (group <= matcher.groupCount()) {
+                result.append(Strings.nullToEmpty(matcher.group(group)));
+            } else {
+                throw new CinderException(
+                        ErrorCode.INVALID_QUERY,
+                        "REGEXP_REPLACE refers to group=%d, but groupCount=%d".formatted(group, matcher.groupCount()));
+            }
+            StringFunctions.checkLength(result.length());
+        }
+    }
 
     @Override
     public Object computeValue(Arguments row) {

@@ -80,8 +80,11 @@ final class StringFunctions {
                 row -> row.getString(0).endsWith(row.getString(1)));
         registry.addFunction("like", new ScalarFunction(2, 3, _ -> List.of(STRING), _ -> BOOLEAN, LikeMatcher::new));
         registry.addFunction(
-                "regexp_like", new ScalarFunction(2, 2, _ -> List.of(STRING), _ -> BOOLEAN, RegexpMatcher::createPredicate));
-registry.addFunction("regexp_replace", new ScalarFunction(3, 3, _ -> List.of(STRING), _ -> STRING, RegexpMatcher::createReplacer));
+                "regexp_like",
+                new ScalarFunction(2, 2, _ -> List.of(STRING), _ -> BOOLEAN, RegexpMatcher::createPredicate));
+        registry.addFunction(
+                "regexp_replace",
+                new ScalarFunction(3, 3, _ -> List.of(STRING), _ -> STRING, RegexpMatcher::createReplacer));
         registry.addFunction("$trim_both", defineTrim(true, true));
         registry.addFunction("$trim_leading", defineTrim(true, false));
         registry.addFunction("$trim_trailing", defineTrim(false, true));

@@ -190,8 +190,8 @@ final class QueryNormalizer {
                 throw createError("the parameter has no value");
             }
             Constant value = Constant.of(parameters.next());
-boolean isRowCount = matchesAny(-1, "LIMIT", "OFFSET") || (matchesAny(-1, ",") && matchesAny(-3, "LIMIT"));
-return isRowCount ? formatRowCount(value) : addConstant(value);
+            boolean isRowCount = matchesAny(-1, "LIMIT", "OFFSET") || (matchesAny(-1, ",") && matchesAny(-3, "LIMIT"));
+            return isRowCount ? formatRowCount(value) : addConstant(value);
         }
         if (token.matches("(")) {
             Scope callScope = matchesAny(-1, "SUBSTRING", "SUBSTR", "POSITION") ? Scope.KEYWORD_ARGUMENTS : Scope.PLAIN;
@@ -203,11 +203,13 @@ return isRowCount ? formatRowCount(value) : addConstant(value);
     }
 
     private String formatRowCount(Constant value) {
-if (value.getValue() instanceof Long rowCount && rowCount >= 0) { return rowCount.toString(); }
-throw createError("LIMIT and OFFSET require a non-negative integer, but value=%.40s".formatted(value));
-}
+        if (value.getValue() instanceof Long rowCount && rowCount >= 0) {
+            return rowCount.toString();
+        }
+        throw createError("LIMIT and OFFSET require a non-negative integer, but value=%.40s".formatted(value));
+    }
 
-private String rewriteWord(Token token) {
+    private String rewriteWord(Token token) {
         String word = token.text().toUpperCase(Locale.ROOT);
         if (DateUnit.findUnit(word).isPresent() && !matchesAny(1, "(")) {
             if (scopes.peek() == Scope.INTERVAL && !matchesAny(-1, "INTERVAL")) {
@@ -331,7 +333,7 @@ private String rewriteWord(Token token) {
             case "LEFT", "RIGHT", "FULL" -> matchesAny(distance + 1, "JOIN", "OUTER");
             case "FILTER" -> matchesAny(distance + 1, "(");
             case "OFFSET" -> peekToken(distance + 1).kind() == Token.Kind.NUMBER || matchesAny(distance + 1, "?");
-case "CURRENT" -> matchesAny(distance + 1, "ROW");
+            case "CURRENT" -> matchesAny(distance + 1, "ROW");
             case "NULLS" -> matchesAny(distance + 1, "FIRST", "LAST");
             case "FIRST", "LAST" -> matchesAny(distance - 1, "NULLS");
             default -> KEYWORDS.contains(word);

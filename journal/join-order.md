@@ -1,0 +1,21 @@
+# Join order
+
+**Problem.** Joins ran in the written order and held their right input in memory. `stores JOIN sales` (500 and 5 million
+rows) failed with `LIMIT_EXCEEDED`, and took 0.45 s when swapped. A star join that listed its dimensions first was
+cross-joined, and so was a join whose key was repeated inside `OR`.
+
+**Options.** Only the last was built, and none was timed.
+
+- Calcite's reordering rules. Logical plans are cached without literals, so the rules would see neither pruned
+  partitions nor a table's growth.
+- Reading both inputs alternately until one ends. It needs no estimate, but holds twice the smaller input and does not
+  remove cross joins.
+- A greedy pass over each physical plan, with the partitions' row counts from the snapshot. It streams the largest
+  input, and then adds the input with the fewest estimated matches per row.
+
+Adding the smallest connected input is simpler, but on paper it joins suppliers to customers by nation in TPC-H query 5,
+which is many-to-many. The estimate of matches postpones that join.
+
+**Limits.** There are no column statistics, and the selectivities in `RowEstimator` are guesses. A filter that keeps a
+few rows of the larger table counts as keeping a quarter, unless it names hash keys or prunes partitions, so the other
+table may be held needlessly. Joins still run on the node that received the query.
