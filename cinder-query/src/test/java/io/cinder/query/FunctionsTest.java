@@ -73,14 +73,20 @@ class FunctionsTest {
     }
 
     @Test
-    void refusesNewFunctionsOnReplicasAtLevel1() {
+    void keepsNewFunctionsOffReplicasAtLevel1() {
         loadTable(2);
         cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_1);
-        assertThat(cluster.queryRows("SELECT MAKEDATE(2027, MAX(id)) FROM t")).containsExactly("2027-01-01");
-        for (String call : List.of("MAKEDATE(2027, id)", "DATE_FORMAT(FROM_UNIXTIME(id), '%X')")) {
-            assertThatThrownBy(() -> cluster.queryRows("SELECT MAX(" + call + ") FROM t"))
-                    .hasMessageContaining("needs featureLevel=2");
-        }
+        assertEvaluatedLocally("makedate", "2027, id", "2027-01-01");
+        assertEvaluatedLocally("date_format", "FROM_UNIXTIME(id), '%X'", "1969");
+        assertEvaluatedLocally("timediff", "FROM_UNIXTIME(id), '1970-01-01'", "00:00:01");
+        assertEvaluatedLocally("regexp_replace", "id, '1', 'a'", "a");
+    }
+
+    private void assertEvaluatedLocally(String function, String arguments, String expected) {
+        String sql = "SELECT %s(%s) FROM t WHERE id = 1".formatted(function, arguments);
+        assertThat(cluster.queryRows(sql)).containsExactly(expected);
+        String plan = String.join(" ", cluster.queryRows("EXPLAIN " + sql));
+        assertThat(plan.lastIndexOf(function)).isBetween(0, plan.indexOf("Gather"));
     }
 
     @Test

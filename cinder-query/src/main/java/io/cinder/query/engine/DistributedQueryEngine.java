@@ -29,7 +29,6 @@ import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.OperatorFactory;
-import io.cinder.query.plan.FragmentFeatures;
 import io.cinder.query.plan.JoinOptimizer;
 import io.cinder.query.plan.PlanFormatter;
 import io.cinder.query.plan.PlanNode;
@@ -288,7 +287,6 @@ public final class DistributedQueryEngine implements QueryEngine {
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
         PlanNode root = new JoinOptimizer(binder, new RowEstimator(resolved.tables()), deadline::checkActive)
                 .optimizePlan(translated);
-        FragmentFeatures.checkPlan(root, metadata.getCachedCatalog().featureLevel());
         if (!query.isExplain()) {
             return root;
         }

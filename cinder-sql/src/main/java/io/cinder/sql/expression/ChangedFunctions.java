@@ -10,7 +10,7 @@ public final class ChangedFunctions {
 
     private ChangedFunctions() {}
 
-    /// Returns whether a replica of release 0.1.0 could compute another value for `expression`.
+    /// Returns whether a replica of release 0.1.0 could fail or compute another value for `expression`.
     public static boolean containsChangedCall(Expression expression) {
         return expression instanceof Expression.Call call
                 && (isChangedCall(call) || call.arguments().stream().anyMatch(ChangedFunctions::containsChangedCall));
@@ -22,9 +22,11 @@ public final class ChangedFunctions {
 
     private static boolean isChangedCall(Expression.Call call) {
         return switch (call.function()) {
-            case FLOAT_TO_TEXT, "str_to_date" -> true;
+            case FLOAT_TO_TEXT, "str_to_date", "regexp_replace", "timediff", "makedate" -> true;
             // The planner has already translated a constant pattern.
-            case "date_format" -> !(call.arguments().getLast() instanceof Expression.Constant);
+            case "date_format" ->
+                !(call.arguments().getLast() instanceof Expression.Constant pattern)
+                        || (pattern.text() != null && DatePatterns.hasSpecifier(pattern.text(), "XV"));
             default -> false;
         };
     }
