@@ -8,8 +8,8 @@ pushes that had just begun. All three date from when every push reached every no
 
 ## Comparison
 
-The commit "Make the batching delays adjustable for a comparison"
-selects the rules by system properties, and the next commit removes the losing ones. Four clusters of 3 coordinators and
+Commit 6e45fec
+selects the rules by system properties, and 7da0d03 removes the losing ones. Four clusters of 3 coordinators and
 4 nodes ran at once, each on 8 vCPUs of one machine, with eight clients: 600 MB in 64 KB pushes, then 3.5 GB in 1 MB pushes.
 **This is one run**; two more exceeded their time limit. Differences of about 5% may be noise.
 
