@@ -76,6 +76,7 @@ class FunctionsTest {
     void keepsNewFunctionsOffReplicasAtLevel1() {
         loadTable(2);
         cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_1);
+        assertEvaluatedLocally("MAX_BY", "id, id", "1");
         assertEvaluatedLocally("makedate", "2027, id", "2027-01-01");
         assertEvaluatedLocally("date_format", "FROM_UNIXTIME(id), '%X'", "1969");
         assertEvaluatedLocally("timediff", "FROM_UNIXTIME(id), '1970-01-01'", "00:00:01");
@@ -87,6 +88,32 @@ class FunctionsTest {
         assertThat(cluster.queryRows(sql)).containsExactly(expected);
         String plan = String.join(" ", cluster.queryRows("EXPLAIN " + sql));
         assertThat(plan.lastIndexOf(function)).isBetween(0, plan.indexOf("Gather"));
+    }
+
+    @Test
+    void breaksTiesOfMaxByAndMinByWithValue() {
+        loadTable(ROW_COUNT);
+        assertThat(cluster.queryRows("SELECT MAX_BY(id, id % 7), MIN_BY(id, 6 - id % 7) FROM t"))
+                .containsExactly("99994|6");
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT SUM(latest) FROM (SELECT MAX_BY(id DIV 50000, id) latest FROM t GROUP BY id % 50000) x"))
+                .containsExactly("50000");
+    }
+
+    @Test
+    void refusesUnsupportedRollup() {
+        loadTable(2);
+        for (String keys : List.of("(id, id)", "(id), id", "(x, t.id)")) {
+            assertThatThrownBy(() -> cluster.queryRows("SELECT id x FROM t GROUP BY ROLLUP " + keys))
+                    .hasMessageContaining("cannot repeat a key");
+        }
+        assertThatThrownBy(
+                        () -> cluster.queryRows(
+                                "SELECT id FROM t WHERE EXISTS (SELECT COUNT(*) FROM t x WHERE x.id > t.id GROUP BY ROLLUP (x.id))"))
+                .hasMessageContaining("correlated subquery");
+        String nested = "(SELECT id FROM ".repeat(12) + "t" + " GROUP BY ROLLUP (id)) x".repeat(12);
+        assertThatThrownBy(() -> cluster.queryRows("SELECT id FROM " + nested)).hasMessageContaining("maxStepCount");
     }
 
     @Test

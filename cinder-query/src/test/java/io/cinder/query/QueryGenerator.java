@@ -51,6 +51,13 @@ final class QueryGenerator {
             SELECT v.id, u.s, t.id FROM u v, u, t WHERE {correlation} AND v.k = t.k AND v.id < u.id AND {joinFilter}
             SELECT v.id, u.id, t.id FROM u {join} t ON t.k = u.k {join} u v ON v.id = t.id + u.id
             SELECT t.id, u.id FROM u {join} t ON (t.k = u.k AND t.id < u.id) OR (u.k = t.k AND t.s = u.s)
+            SELECT k, MAX_BY({column}, id), MIN_BY({column}, CONCAT('a', id)) FILTER (WHERE {condition}), MAX(id) FROM t GROUP BY k
+            SELECT MIN_BY({column}, CAST(50 - id AS DOUBLE)), MAX_BY(ts, ts), COUNT(DISTINCT s) FROM t WHERE {condition}
+            SELECT k, s, GROUPING(s, k), COUNT(DISTINCT d), SUM(k) FROM t WHERE {condition} GROUP BY ROLLUP (k, s)
+            SELECT {column} x, id % 3 y, COUNT(*) FROM t WHERE {condition} GROUP BY ROLLUP (y, x)
+            SELECT * FROM (SELECT s, k, COUNT(*) c FROM t WHERE {condition} GROUP BY ROLLUP (s, k)) x WHERE k IS NULL
+            SELECT COUNT(*) FROM (SELECT k FROM t WHERE {condition} GROUP BY ROLLUP (k, s), d) x
+            SELECT k, COUNT(*) FROM t WHERE id < 0 GROUP BY ROLLUP (k)
             """.lines().toList();
 
     private static final int MAX_DEPTH = 3;

@@ -23,29 +23,71 @@ import java.util.List;
 import java.util.Locale;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /// Translates one logical aggregate into basic aggregations and a projection of their results.
 final class AggregatePlanner {
+    /// Each grouping set repeats the input, so nested ROLLUPs would give a plan of exponential size.
+    private static final long MAX_ROLLUP_STEP_COUNT = 1_000;
+
     private final ExpressionBinder binder;
     private final PlanNode input;
     private final List<Expression> inputColumns;
     private final Aggregate aggregate;
+    private final ImmutableBitSet groupingSet;
     private final List<Aggregation> aggregations = new ArrayList<>();
 
-    AggregatePlanner(ExpressionBinder binder, PlanNode input, Aggregate aggregate) {
+    private AggregatePlanner(
+            ExpressionBinder binder, PlanNode input, Aggregate aggregate, ImmutableBitSet groupingSet) {
+        this.groupingSet = groupingSet;
         this.binder = binder;
         this.input = input;
         this.inputColumns = input.createReferences();
         this.aggregate = aggregate;
     }
 
-    PlanNode translateAggregate() {
+    /// Returns one plan for each grouping set.
+    static List<PlanNode> translateGroupingSets(ExpressionBinder binder, PlanNode input, Aggregate aggregate) {
+        int setCount = aggregate.getGroupSets().size();
+        if (setCount > 1 && setCount * countSteps(input) > MAX_ROLLUP_STEP_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED, "ROLLUP expands to more than maxStepCount=" + MAX_ROLLUP_STEP_COUNT);
+        }
+        return aggregate.getGroupSets().stream()
+                .map(set -> new AggregatePlanner(binder, input, aggregate, set).translateAggregate())
+                .toList();
+    }
+
+    private static long countSteps(PlanNode node) {
+        return 1
+                + node.getInputs().stream()
+                        .mapToLong(AggregatePlanner::countSteps)
+                        .sum();
+    }
+
+    private PlanNode translateAggregate() {
         List<Expression> keys =
-                aggregate.getGroupSet().asList().stream().map(inputColumns::get).toList();
-        List<Expression> outputs = new ArrayList<>(Expression.createReferences(Expression.getTypes(keys)));
+                groupingSet.asList().stream().map(inputColumns::get).toList();
+        List<Expression> outputs = new ArrayList<>();
+        for (int column : aggregate.getGroupSet()) {
+            DataType type = inputColumns.get(column).type();
+            outputs.add(
+                    groupingSet.get(column)
+                            ? new Expression.Reference(groupingSet.indexOf(column), type)
+                            : new Expression.Constant(null, type));
+        }
         aggregate.getAggCallList().forEach(call -> outputs.add(translateCall(call)));
         return Pushdown.addProject(Pushdown.addAggregate(input, keys, aggregations), outputs);
+    }
+
+    /// Returns one bit per argument, which is 1 if the grouping set omits it.
+    private Expression translateGrouping(AggregateCall call) {
+        long mask = 0;
+        for (int column : call.getArgList()) {
+            mask = 2 * mask + (groupingSet.get(column) ? 0 : 1);
+        }
+        return Expression.Constant.of(mask, DataType.BIGINT);
     }
 
     private Expression translateCall(AggregateCall call) {
@@ -53,9 +95,15 @@ final class AggregatePlanner {
         if (name.equals("literal_agg")) {
             return new RexTranslator(binder, List.of(), List.of()).translateExpression(call.rexList.getFirst());
         }
+        if (name.equals("grouping")) {
+            return translateGrouping(call);
+        }
         List<Expression> arguments = getArguments(call);
         if (name.equals(GroupConcatSyntax.FUNCTION_NAME)) {
             return addConcatenation(call, arguments);
+        }
+        if (name.equals("max_by") || name.equals("min_by")) {
+            return addExtremeRow(name.equals("max_by") ? Kind.MAX_BY : Kind.MIN_BY, arguments);
         }
         if (name.equals("percentile_approx")) {
             return addPercentile(call, arguments);
@@ -149,6 +197,14 @@ final class AggregatePlanner {
                 Kind.CONCAT, inputs, call.isDistinct(), separator, orderKeys, Aggregation.Phase.COMPLETE));
     }
 
+    private Expression addExtremeRow(Kind kind, List<Expression> arguments) {
+        checkCall(arguments.size() == 2, kind + " requires a value and a key");
+        Expression value = arguments.getFirst();
+        Expression key =
+                binder.bindCall("if", binder.bindCall("is null", value), Expression.Constant.NULL, arguments.getLast());
+        return addAggregation(kind, List.of(value, key), false);
+    }
+
     /// Ignores Doris's third argument, the compression.
     private Expression addPercentile(AggregateCall call, List<Expression> arguments) {
         checkCall(arguments.size() == 2 || arguments.size() == 3, "PERCENTILE_APPROX requires a value and a fraction");
@@ -197,6 +253,6 @@ final class AggregatePlanner {
             aggregations.add(aggregation);
         }
         return new Expression.Reference(
-                aggregate.getGroupCount() + aggregations.indexOf(aggregation), aggregation.getType());
+                groupingSet.cardinality() + aggregations.indexOf(aggregation), aggregation.getType());
     }
 }

@@ -73,7 +73,12 @@ record PhysicalPlanner(
                 Pushdown.addFilter(inputs.getFirst(), translateCondition(expressions, filter.getCondition()));
             case Project project ->
                 new ProjectPlanner(binder, constants, inputs.getFirst()).translateProject(project, storedColumns);
-            case Aggregate aggregate -> new AggregatePlanner(binder, inputs.getFirst(), aggregate).translateAggregate();
+            case Aggregate aggregate -> {
+                List<PlanNode> plans = AggregatePlanner.translateGroupingSets(binder, inputs.getFirst(), aggregate);
+                yield plans.size() == 1
+                        ? plans.getFirst()
+                        : uniteInputs(plans, node.getRowType().getFieldCount());
+            }
             case Sort sort ->
                 Pushdown.addSort(
                         inputs.getFirst(),

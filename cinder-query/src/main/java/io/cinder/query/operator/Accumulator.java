@@ -11,6 +11,7 @@ interface Accumulator {
     static Accumulator create(Aggregation aggregation, ExecutionContext context) {
         return switch (aggregation.kind()) {
             case COUNT, SUM, MIN, MAX, SINGLE_VALUE -> new VectorAccumulator(aggregation, context.memory());
+            case MAX_BY, MIN_BY -> new ExtremeRowAccumulator(aggregation, context.memory());
             case CONCAT -> new ConcatAccumulator(aggregation, context);
             case APPROXIMATE_COUNT_DISTINCT ->
                 new SketchAccumulator(aggregation, DistinctSketch::new, context.memory());

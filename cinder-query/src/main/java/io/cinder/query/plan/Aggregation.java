@@ -1,6 +1,7 @@
 package io.cinder.query.plan;
 
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
 import java.util.List;
@@ -26,7 +27,10 @@ public record Aggregation(
         SINGLE_VALUE,
         CONCAT,
         APPROXIMATE_COUNT_DISTINCT,
-        PERCENTILE
+        PERCENTILE,
+        /// The arguments are a value and a key, which is NULL if the value is.
+        MAX_BY,
+        MIN_BY
     }
 
     public enum Phase {
@@ -46,15 +50,27 @@ public record Aggregation(
         return switch (kind) {
             case COUNT -> DataType.BIGINT;
             case SUM -> TypeRules.getSumType(arguments.getFirst().type());
-            case MIN, MAX, SINGLE_VALUE -> arguments.getFirst().type();
+            case MIN, MAX, MIN_BY, MAX_BY, SINGLE_VALUE -> arguments.getFirst().type();
             case CONCAT -> DataType.STRING;
             case APPROXIMATE_COUNT_DISTINCT -> phase == Phase.PARTIAL ? DataType.STRING : DataType.BIGINT;
             case PERCENTILE -> phase == Phase.PARTIAL ? DataType.STRING : DataType.DOUBLE;
         };
     }
 
+    /// Returns the calls whose partial results are the arguments of this call's final phase.
+    List<Aggregation> listPartialCalls() {
+        return switch (kind) {
+            case MAX_BY -> List.of(this, of(Kind.MAX, List.of(arguments.getLast()), false));
+            case MIN_BY -> List.of(this, of(Kind.MIN, List.of(arguments.getLast()), false));
+            default -> List.of(this);
+        };
+    }
+
     /// Returns whether replicas can reduce their rows for this call.
-    boolean isDistributable() {
+    boolean isDistributable(int featureLevel) {
+        if (kind == Kind.MAX_BY || kind == Kind.MIN_BY) {
+            return featureLevel >= FeatureLevel.LEVEL_2;
+        }
         return distinct || (kind != Kind.SINGLE_VALUE && kind != Kind.CONCAT);
     }
 

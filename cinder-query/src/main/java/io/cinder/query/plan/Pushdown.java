@@ -80,7 +80,8 @@ public final class Pushdown {
 
     /// The replicas group by the arguments of DISTINCT aggregations too, so those are deduplicated in the final step.
     public static PlanNode addAggregate(PlanNode input, List<Expression> keys, List<Aggregation> aggregations) {
-        if (!(input instanceof Gather gather) || !aggregations.stream().allMatch(Aggregation::isDistributable)) {
+        if (!(input instanceof Gather gather)
+                || !aggregations.stream().allMatch(call -> call.isDistributable(gather.featureLevel()))) {
             return new PlanNode.Aggregate(input, keys, aggregations, false);
         }
         List<Expression> partialKeys = Stream.concat(
@@ -88,8 +89,11 @@ public final class Pushdown {
                         aggregations.stream().filter(Aggregation::distinct).flatMap(call -> call.arguments().stream()))
                 .distinct()
                 .toList();
-        List<Aggregation> partialCalls =
-                aggregations.stream().filter(call -> !call.distinct()).toList();
+        List<Aggregation> partialCalls = aggregations.stream()
+                .filter(call -> !call.distinct())
+                .flatMap(call -> call.listPartialCalls().stream())
+                .distinct()
+                .toList();
         var partial = gather.withFragment(new PlanNode.Aggregate(
                 gather.fragment(),
                 partialKeys,
@@ -106,7 +110,10 @@ public final class Pushdown {
                 .map(call -> call.distinct()
                         ? call.withInput(findKeys.apply(call.arguments()), Aggregation.Phase.COMPLETE)
                         : call.withInput(
-                                List.of(partialColumns.get(partialKeys.size() + partialCalls.indexOf(call))),
+                                call.listPartialCalls().stream()
+                                        .map(part ->
+                                                partialColumns.get(partialKeys.size() + partialCalls.indexOf(part)))
+                                        .toList(),
                                 Aggregation.Phase.FINAL))
                 .toList();
         // A sum of sums can have a wider type than the sum.

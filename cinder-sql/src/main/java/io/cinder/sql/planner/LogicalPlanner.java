@@ -28,6 +28,7 @@ import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
@@ -198,9 +199,23 @@ public final class LogicalPlanner {
                 return result;
             }
         };
+        if (hasCorrelatedRollup(plan, false)) {
+            throw new CinderException(ErrorCode.UNSUPPORTED, "A correlated subquery cannot have ROLLUP");
+        }
         // Calcite's default decorrelator turns an uncorrelated EXISTS beside a correlated one into TRUE.
         RelNode decorrelated = hasCorrelation(plan) ? TopDownGeneralDecorrelator.decorrelateQuery(plan, builder) : plan;
         return new RelFieldTrimmer(null, builder).trim(applyRules(decorrelated, FILTER_RULES, budget));
+    }
+
+    private static boolean hasCorrelatedRollup(RelNode node, boolean isCorrelated) {
+        if (node instanceof Correlate correlate) {
+            return hasCorrelatedRollup(correlate.getLeft(), isCorrelated)
+                    || hasCorrelatedRollup(correlate.getRight(), true);
+        }
+        return (isCorrelated
+                        && node instanceof Aggregate aggregate
+                        && aggregate.getGroupSets().size() > 1)
+                || node.getInputs().stream().anyMatch(input -> hasCorrelatedRollup(input, isCorrelated));
     }
 
     private static boolean hasCorrelation(RelNode node) {

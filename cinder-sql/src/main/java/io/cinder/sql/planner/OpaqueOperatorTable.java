@@ -58,13 +58,15 @@ final class OpaqueOperatorTable implements SqlOperatorTable {
     private static SqlOperator createFunction(String name) {
         return switch (name) {
             case "count" -> SqlStdOperatorTable.COUNT;
+            case "grouping" -> SqlStdOperatorTable.GROUPING;
             case "row_number" -> SqlStdOperatorTable.ROW_NUMBER;
             case "rank" -> SqlStdOperatorTable.RANK;
             case "dense_rank" -> SqlStdOperatorTable.DENSE_RANK;
             case "sum", "avg", "min", "max", "any_value", "lag", "lead", "first_value", "last_value" ->
                 new OpaqueAggregate(name);
             case "var_pop", "var_samp", "stddev_pop", "stddev_samp" -> new OpaqueAggregate(name);
-            case "ntile", "percentile_approx", GroupConcatSyntax.FUNCTION_NAME -> new OpaqueAggregate(name);
+            case "max_by", "min_by", "ntile", "percentile_approx", GroupConcatSyntax.FUNCTION_NAME ->
+                new OpaqueAggregate(name);
             case "ndv", "approx_count_distinct" -> new OpaqueAggregate("ndv");
             case "variance" -> new OpaqueAggregate("var_pop");
             case "stddev", "std" -> new OpaqueAggregate("stddev_pop");

@@ -331,6 +331,7 @@ final class QueryNormalizer {
     private boolean isKeyword(String word, int distance) {
         return switch (word) {
             case "LEFT", "RIGHT", "FULL" -> matchesAny(distance + 1, "JOIN", "OUTER");
+            case "ROLLUP" -> matchesAny(distance - 2, "GROUP") && matchesAny(distance + 1, "(");
             case "FILTER" -> matchesAny(distance + 1, "(");
             case "OFFSET" -> peekToken(distance + 1).kind() == Token.Kind.NUMBER || matchesAny(distance + 1, "?");
             case "CURRENT" -> matchesAny(distance + 1, "ROW");

@@ -1,5 +1,7 @@
 package io.cinder.sql.planner;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -18,6 +20,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.AggregatingSelectScope;
 import org.apache.calcite.sql.validate.IdentifierNamespace;
 import org.apache.calcite.sql.validate.SelectNamespace;
 import org.apache.calcite.sql.validate.SqlMonotonicity;
@@ -195,6 +198,25 @@ final class QueryValidator extends SqlValidatorImpl {
             } catch (CalciteException notColumn) {
                 return identifier;
             }
+        }
+    }
+
+    @Override
+    protected void validateGroupClause(SqlSelect select) {
+        super.validateGroupClause(select);
+        checkRollupKeys(select);
+    }
+
+    /// Calcite's plan has equal grouping sets only once, which would omit rows.
+    private void checkRollupKeys(SqlSelect select) {
+        SqlNodeList keys = select.getGroup();
+        if (keys != null
+                && !keys.isEmpty()
+                && keys.getFirst() instanceof SqlCall rollup
+                && rollup.getKind() == SqlKind.ROLLUP
+                && getSelectScope(select) instanceof AggregatingSelectScope scope
+                && scope.resolved.get().groupSets.stream().distinct().count() <= rollup.operandCount()) {
+            throw new CinderException(ErrorCode.UNSUPPORTED, "A GROUP BY with ROLLUP cannot repeat a key");
         }
     }
 }

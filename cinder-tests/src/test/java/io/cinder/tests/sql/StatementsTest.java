@@ -65,6 +65,27 @@ class StatementsTest {
     }
 
     @Test
+    void ordersJoinByRowCountsOfCoordinator() {
+        for (String table : List.of("stores", "events")) {
+            executeStatement(
+                    "CREATE TABLE %s (id INT, name STRING) DISTRIBUTED BY HASH (id) BUCKETS 2".formatted(table));
+        }
+        cluster.getClient().pushBatch(Push.ofText(database, "stores", "stores", "1,north\n"));
+        cluster.getClient().pushBatch(Push.ofText(database, "events", "events", "1,a\n1,b\n2,c\n"));
+        String sql =
+                "SELECT s.id, MAX_BY(e.name, e.id) FROM stores s JOIN events e ON s.id = e.id GROUP BY ROLLUP (s.id)";
+
+        assertThat(queryRows(sql)).containsExactlyInAnyOrder("1|b", "null|b");
+        assertThat(queryRows("EXPLAIN " + sql))
+                .filteredOn(line -> line.contains("Gather"))
+                .first()
+                .asString()
+                .contains(".events");
+        assertThat(queryRows("SELECT MAX_BY(REGEXP_REPLACE(name, 'c', 'd'), id) FROM events"))
+                .containsExactly("d");
+    }
+
+    @Test
     void listsEngineCharacterSetAndCollation() {
         assertThat(queryRows("SHOW ENGINES")).singleElement().asString().startsWith("OLAP|DEFAULT|");
         assertThat(queryRows("SHOW CHARSET")).containsExactly("utf8mb4|UTF-8 Unicode|utf8mb4_bin|4");
