@@ -224,10 +224,14 @@ public final class DataFile {
         writtenBytes.addAndGet(length);
     }
 
-    /// Makes the next [#sync] reach the disk, as it must for the writes of a killed process.
-    public void markUnsynced() {
-        writtenBytes.incrementAndGet();
-    }
+    /// Makes the writes of a killed process durable. After a failure it writes the contents again, so it can be repeated.
+public synchronized void syncRecoveredContents() throws IOException {
+if (syncFailed) {
+directory.handles.accessFile(this, file -> file.writeFully(0, file.readAllBytes()));
+syncFailed = false;
+}
+writtenBytes.incrementAndGet();
+sync(); }
 
     /// Makes all completed writes durable.
     ///

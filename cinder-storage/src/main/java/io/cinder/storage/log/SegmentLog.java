@@ -73,8 +73,7 @@ public final class SegmentLog {
         List<LoggedSegment> segments = new ArrayList<>();
         for (DataFile file : directory.getFileTable().getFiles()) {
             if (file.getKind() == FileKind.LOG && file.getNumber() >= start.fileNumber()) {
-                file.markUnsynced();
-                file.sync();
+                file.syncRecoveredContents();
                 int startOffset = file.getNumber() == start.fileNumber() ? start.fileOffset() : LogFormat.HEADER_BYTES;
                 segments.addAll(LogFormat.readRecords(file, startOffset));
             }
