@@ -27,7 +27,6 @@ import org.apache.calcite.sql.validate.SqlMonotonicity;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
-import org.apache.kafka.clients.admin.Config;
 import org.jspecify.annotations.Nullable;
 
 /// Adds access checks, hidden columns and numeric conditions to Calcite's validation of one query.
