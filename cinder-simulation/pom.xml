@@ -41,6 +41,13 @@
 
   <build>
     <plugins>
+      <!-- Each simulation has one thread, and the remaining modules wait for this one. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.5C</forkCount>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

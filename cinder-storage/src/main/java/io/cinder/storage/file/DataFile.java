@@ -224,14 +224,16 @@ public final class DataFile {
         writtenBytes.addAndGet(length);
     }
 
-    /// Makes the writes of a killed process durable. After a failure it writes the contents again, so it can be repeated.
-public synchronized void syncRecoveredContents() throws IOException {
-if (syncFailed) {
-directory.handles.accessFile(this, file -> file.writeFully(0, file.readAllBytes()));
-syncFailed = false;
-}
-writtenBytes.incrementAndGet();
-sync(); }
+    /// Makes the writes of a killed process durable. After a failure it writes the contents again, so it can be
+    /// repeated.
+    public synchronized void syncRecoveredContents() throws IOException {
+        if (syncFailed) {
+            directory.handles.accessFile(this, file -> file.writeFully(0, file.readAllBytes()));
+            syncFailed = false;
+        }
+        writtenBytes.incrementAndGet();
+        sync();
+    }
 
     /// Makes all completed writes durable.
     ///
