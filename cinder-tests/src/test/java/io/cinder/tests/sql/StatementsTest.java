@@ -121,7 +121,7 @@ class StatementsTest {
             TRUNCATE TABLE sales PARTITION (p2027)                   | 404 | Unknown partition
             CREATE TABLE sales (a INT)                               | 409 | already exists
             CREATE TABLE t (a TINYINT DEFAULT '300')                 | 400 | Invalid DEFAULT
-            CREATE TABLE t (a INT) PROPERTIES ('colocate_with'='g')  | 400 | colocate_with
+            CREATE TABLE t (a INT) PROPERTIES ('storage_policy'='g')  | 400 | storage_policy
             CREATE TABLE t (a INT) PROPERTIES ('time_zone'='Mars')   | 400 | time_zone
             CREATE DATABASE information_schema                       | 403 | read-only
             SET sql_mode = 'ANSI_QUOTES'                             | 400 | Cannot set sql_mode
