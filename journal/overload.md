@@ -60,3 +60,16 @@ measured separately.
 Pacing by each loader ([earlier](prepare-pacing.md)) admits a rate that grows with their number. A replica sees all of
 them, so it now withholds confirmations while its unmerged and confirmed segments reach 135. In
 `CompactionBacklogThrottleTest`, 50 to 2,400 clients never exceed that count, and load at over 90% of the compaction rate.
+
+## Further variants
+
+Single runs at 5467045: 6 nodes of 2 GB on 8 vCPUs, clients on 8 others, 30 partitions. A fault test shared the disk during the first two. Controls are in parentheses.
+
+| Variant | MB/s | CPU beyond the control's | Live push p99 ms | Query p99 ms |
+|---|--:|--:|--:|--:|
+| 480 gateways | 532 (635) | 26% | 863 (146) | 654 (123) |
+| 2,000 gateways, with batches of a quarter the size | 473 (390) | 24% | 3,043 (58) | 2,545 (62) |
+| 480 gateways, a tenth of them slow | 718 (748) | 14% | 544 (116) | 526 (157) |
+
+Every batch loaded once, no query failed, and no live push was retried. Progress holds, but live latency does not, and it grows with the number of
+connections. It has not been profiled with 2,000.
