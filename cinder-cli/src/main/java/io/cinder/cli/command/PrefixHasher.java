@@ -16,8 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// Hashes a decompressed file up to the end of its data lines 1, 2, 4, 8 and so on. Appending lines only appends
-/// hashes,
-/// and the last hash covers more than half of the lines. Parquet has no lines, and gets one hash.
+/// hashes, and the last hash covers more than half of the lines. Parquet has no lines, and gets one hash.
 final class PrefixHasher {
     private static final int BUFFER_BYTES = 256 << 10;
 

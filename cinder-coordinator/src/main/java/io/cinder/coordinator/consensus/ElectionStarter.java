@@ -92,8 +92,7 @@ final class ElectionStarter {
     }
 
     /// A member that has won its pre-vote syncs the term before it asks for votes. The wait is shorter than the
-    /// interval
-    /// between pre-votes, so a member that cannot win does not block the others.
+    /// interval between pre-votes, so a member that cannot win does not block the others.
     private boolean isWaitingForCandidate() {
         return timing.getAgeNanos(lastGrantMillis) < RaftTiming.HEARTBEAT_PERIOD.toNanos();
     }

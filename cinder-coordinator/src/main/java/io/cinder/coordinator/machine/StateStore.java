@@ -93,8 +93,8 @@ public final class StateStore {
     }
 
     /// Returns the [FeatureLevel] under which commands are applied. Logs are replayed, and members of different
-    /// releases
-    /// must reach the same state, so a handler changes its effect only from the level that introduced the change.
+    /// releases must reach the same state, so a handler changes its effect only from the level that introduced the
+    /// change.
     public int getFeatureLevel() {
         return header == null ? FeatureLevel.SUPPORTED : header.featureLevel();
     }

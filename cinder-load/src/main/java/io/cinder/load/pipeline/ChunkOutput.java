@@ -9,8 +9,7 @@ import java.util.List;
 /// Collects the segments of one chunk's batches. One thread uses it.
 ///
 /// A segment takes some bytes for each column, however few its rows. So short rows for a wide table with many
-/// partitions
-/// give far more output than input, unless the segments of each tablet are merged as they accumulate.
+/// partitions give far more output than input, unless the segments of each tablet are merged as they accumulate.
 final class ChunkOutput {
     private final TableSchema schema;
     private final TaskWorkspace workspace;

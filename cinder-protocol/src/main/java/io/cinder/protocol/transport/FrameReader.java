@@ -19,8 +19,7 @@ final class FrameReader {
     }
 
     /// Consumes `input` up to the end of the next frame, and returns that frame. Returns null if `input` ended first,
-    /// or
-    /// if the frame must wait for memory, in which case `input` may still be readable.
+    /// or if the frame must wait for memory, in which case `input` may still be readable.
     byte @Nullable [] readFrame(ByteBuf input, int maxFrameBytes) throws ProtocolException {
         if (frame == null) {
             for (; filledBytes < Integer.BYTES; filledBytes++) {

@@ -14,8 +14,7 @@ public final class QueryMemoryPool {
     private final long maxQueryBytes;
 
     /// A query must leave as much free as it holds, up to this part of the guarantee. So neither larger queries nor
-    /// other
-    /// pools can take the memory of a dashboard query.
+    /// other pools can take the memory of a dashboard query.
     private final long reservedBytes;
 
     public QueryMemoryPool(MemoryPool pool, long maxQueryBytes) {

@@ -15,8 +15,7 @@ public final class TypeRules {
     public static final DataType NULL_TYPE = new DataType(TypeKind.VARCHAR, 0, 0);
 
     /// A decimal number with as many digits as it needs, held as text. Its bytes have neither the order nor the
-    /// equality
-    /// of its values, so it can be no key. No column can have it.
+    /// equality of its values, so it can be no key. No column can have it.
     public static final DataType UNBOUNDED_DECIMAL = new DataType(TypeKind.STRING, DataType.MAX_STRING_BYTES, 1);
 
     /// MySQL's default for div_precision_increment.
