@@ -22,6 +22,7 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.TransactionRecord;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,28 @@ class CorrectionTest {
                 Iterables.getOnlyElement(cluster.readTable(table).removals()).transactions();
         assertThat(Stream.of(bad, good).map(CommitTransaction::transactionId).filter(reverted::contains))
                 .containsExactly(bad.transactionId());
+    }
+
+    @Test
+    void keepsSnapshotOfTimeWhenNextLeaderHasEarlierClock() {
+        cluster.commitLoad(table, "before", 0);
+        cluster.advanceSeconds(1);
+        var time = new SnapshotPoint.AtTime(
+                cluster.group.getLeader().process().getEnvironment().wallClock().instant());
+        cluster.advanceSeconds(1);
+        cluster.commitLoad(table, "after", 0);
+        cluster.group.members.get(1).process().jumpWallClock(Duration.ofMinutes(-1));
+        cluster.group.electReloadedLeader();
+        for (int index = 0; index < 8; index++) {
+            cluster.commitLoad(table, "late-" + index, 0);
+        }
+
+        TableSnapshot snapshot =
+                cluster.simulation.await(new EarlierSnapshots(cluster.client, CoordinatorFixture.TIMEOUT)
+                        .readSnapshot(cluster.readTable(table), time));
+
+        assertThat(snapshot.partitions().firstEntry().getValue().tabletVersions())
+                .containsOnly(1);
     }
 
     @Test

@@ -57,6 +57,8 @@ public final class VersionHistory {
     /// The snapshot after it is the oldest that can be read.
     private @Nullable Change lastExpiredChange;
 
+    private long lastEpochMillis;
+
     public VersionHistory(StateStore store, HandlerRegistry handlers, CatalogState catalog, TabletDirectory tablets) {
         this.store = store;
         changes = store.openMap(RecordType.VERSION_CHANGE, Change.class);
@@ -64,6 +66,9 @@ public final class VersionHistory {
         lastSequenceNumber = store.openCounter("versionChange");
         storedLastExpiredChange = store.openMap(RecordType.LAST_EXPIRED_CHANGE, Change.class);
         lastExpiredChange = storedLastExpiredChange.findValue(0).orElse(null);
+        lastEpochMillis = findLastChange(_ -> true)
+                .map(change -> change.stamp().epochMillis())
+                .orElse(0L);
         handlers.addInternalCommand(ExpireVersions.class, this::expireChanges);
         catalog.addChangeListener(() -> addChange(List.of()));
         tablets.addDropListener(_ -> addChange(List.of()));
@@ -80,7 +85,11 @@ public final class VersionHistory {
             partitionIds.add(partition.getId());
             partitionChanges.putValue(createKey(partition.getId(), sequenceNumber), describeChange(partition, touched));
         });
-        changes.putValue(sequenceNumber, new Change(sequenceNumber, store.getStamp(), partitionIds));
+        // A read by time bisects these stamps, and a new leader's clock may be behind.
+        EntryStamp entry = store.getStamp();
+        lastEpochMillis = Math.max(lastEpochMillis, entry.epochMillis());
+        var stamp = new EntryStamp(entry.logIndex(), lastEpochMillis, entry.logTimeMillis(), entry.leaderStartIndex());
+        changes.putValue(sequenceNumber, new Change(sequenceNumber, stamp, partitionIds));
     }
 
     /// Returns a command that deletes some of the changes up to `maxLogTimeMillis`.
