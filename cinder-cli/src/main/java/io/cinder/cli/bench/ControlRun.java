@@ -23,12 +23,19 @@ record ControlRun(BenchContext context, Traffic disturbed, Traffic control) {
     /// Runs the traffic of `startTraffic` for as long as `disturbed` ran until `endNanos`.
     static ControlRun run(
             BenchContext context, Traffic disturbed, long endNanos, Function<SalesTable, Traffic> startTraffic) {
-        context.monitor().waitUntilSettled();
+        // A degraded control would raise the limits.
+        context.report()
+                .addWithMinimum("settledBeforeControl", context.monitor().waitUntilSettled() ? 1 : 0, 1);
         Traffic control = startTraffic.apply(
                 context.database().createTable("control", context.options().getShape(), context.options().seed));
         try (control) {
             control.runFor(Duration.ofNanos(endNanos - disturbed.getCreationNanos()));
         }
+        context.report()
+                .addExpectingZero(
+                        "controlFailureCount",
+                        control.getPushes().getFailureCount()
+                                + control.getQueries().getFailureCount());
         var run = new ControlRun(context, disturbed, control);
         run.printTimeline("push", Traffic::getPushes);
         run.printTimeline("query", Traffic::getQueries);

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 
 /// Load without faults: latency, throughput and CPU cost, then queries and stored bytes of the settled table.
 record SteadyScenario(BenchContext context) {
+    private static final double LARGE_SEGMENT_MEGABYTES = (8 << 20) / 1e6;
     private static final int MAX_OPEN_LOOP_PUSH_P99_MILLIS = 50;
     private static final int MAX_OPEN_LOOP_QUERY_P99_MILLIS = 100;
 
@@ -34,9 +35,14 @@ record SteadyScenario(BenchContext context) {
         report.addFigure("clientCpuSeconds", clientCpuSeconds);
         report.addWithMinimum("settled", settled ? 1 : 0, 1);
         report.addFigure("settleSeconds", settleSeconds);
-        report.addCount("maxSegmentsPerReplica", after.getMaxSegmentCount());
+
         double storedMegabytes = (after.getStoredMegabytes() - before.getStoredMegabytes())
                 / context.database().getReplicaCount();
+        // The limit is for small segments, and the stored bytes bound the number of large ones.
+        report.addWithMaximum(
+                "maxSegmentsPerReplica",
+                after.getMaxSegmentCount(),
+                BenchContext.MAX_SETTLED_SEGMENT_COUNT + Math.floor(storedMegabytes / LARGE_SEGMENT_MEGABYTES));
         report.addFigure("storedMbPerCopy", storedMegabytes);
         report.addFigure("storedToInputRatio", storedMegabytes / inputMegabytes);
         report.addFigure(

@@ -245,6 +245,9 @@ class LoadPipelineTest {
                 .hasSizeGreaterThan(1)
                 .allSatisfy(load -> load.assertLoadsAllRows(20_000));
         assertThat(loadsByStart.get(false)).allMatch(load -> load.awaitFailure().getCode() == ErrorCode.OVERLOADED);
+        List<Load> retries =
+                loadsByStart.get(false).stream().map(_ -> new Load(body)).toList();
+        retries.forEach(load -> load.assertLoadsAllRows(20_000));
     }
 
     @Test
