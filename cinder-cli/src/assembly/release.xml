@@ -20,6 +20,7 @@
       <includes>
         <include>bin/*-jvm.options</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>deploy/**</include>
