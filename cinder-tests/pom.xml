@@ -97,11 +97,11 @@
 
   <build>
     <plugins>
-      <!-- Most tests wait for timeouts and restarts, so one JVM per four cores shortens the run. -->
+      <!-- Most tests wait for timeouts and restarts, so three JVMs per eight cores shorten the run. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.25C</forkCount>
+          <forkCount>0.375C</forkCount>
         </configuration>
       </plugin>
       <!-- The connector tests use the harness. -->
