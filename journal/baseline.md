@@ -1,7 +1,7 @@
 # Baseline
 
 The tag `baseline` is commit 10adbe6, from before the tuning of the whole cluster. It was timed alternately with
-217dce7, three times each, with the commands of `docs/performance.md`. Cells list the runs in order.
+217dce7, three times each, with the commands of `docs/performance.md` at 235bb6f. Cells list the runs in order.
 
 | Four workloads at once, on 8 of 32 vCPUs each | 10adbe6 | 217dce7 |
 |---|---|---|

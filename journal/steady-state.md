@@ -8,7 +8,7 @@ The figures of 0.1.0 came from 960 MB on 4 nodes, which needs one merge pass. Th
 ## Runs
 
 Release 0.1.0 (235bb6f) and 3cfd9b8 alternated, each on a new cluster, driven by the benchmark of 3cfd9b8. That commit was
-built without one unused import, which broke its Maven build; bdedcef removes it. Later commits are not measured.
+built without one unused import, which broke its Maven build; bdedcef removes it. Later commits have only the [shorter pair](#a-shorter-pair-with-1024-buckets).
 
 | Order | Commit | MB per CPU-second, 32 buckets | 1,024 buckets |
 |---|---|--:|---|
@@ -30,6 +30,22 @@ compilation still falling after 40 GB. The order was not reversed to check this.
 ## What failed
 
 We expected 170 s per run, and allowed 300. Starting 27 processes and warming them up took 70 to 89 s, and each
-measurement with its queries and checks 70 to 100 s. So 0.1.0 never finished with 1,024 buckets, and that ratio is unknown.
+measurement with its queries and checks 70 to 100 s. So 0.1.0 never finished 30 GB with 1,024 buckets.
 No time remained for the sixth run, 8 buckets, 30 partitions, queries during loads, the peers, or the baseline 10adbe6.
 Allow at least 40 minutes for the six runs.
+
+## A shorter pair with 1,024 buckets
+
+Each commit ran once on 24 nodes with 1.5 GB heaps, on one machine of 32 vCPUs: 20 GB of 1 to 50 MB batches, after 8 GB of warm-up.
+
+| Measure | 235bb6f | b982e40 |
+|---|--:|--:|
+| MB per CPU-second | 26.9 | 74.8 |
+| MB/s | 570 | 1,004 |
+| Push p99, ms | 380 | 137 |
+| Rewrites per row | 2.27 | 1.04 |
+| Stored bytes per input byte and copy | 0.189 | 0.177 |
+| Query ms: small store; largest store; lookup | 31; 1,076; 11.0 | 32; 189; 11.6 |
+
+The gain is 2.8x, so **the target of 4x is missed.** Compilation still took about 54 CPU-seconds of the run of b982e40.
+The machine and the warm-up differ from those above, so the two tables are not comparable.
