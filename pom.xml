@@ -28,6 +28,8 @@
     <module>cinder-query</module>
     <module>cinder-server</module>
     <module>cinder-client</module>
+    <module>cinder-tools</module>
+    <module>cinder-bench</module>
     <module>cinder-cli</module>
     <module>cinder-simulation</module>
     <module>cinder-tests</module>

@@ -10,33 +10,17 @@
   </parent>
 
   <artifactId>cinder-cli</artifactId>
-  <description>Commands, local cluster, demo, benchmark and verifier.</description>
+  <description>The commands and the release archive.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.cinder</groupId>
-      <artifactId>cinder-server</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.cinder</groupId>
-      <artifactId>cinder-client</artifactId>
+      <artifactId>cinder-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>../bin</directory>
-        <includes>
-          <include>*-jvm.options</include>
-        </includes>
-      </resource>
-    </resources>
     <plugins>
       <!-- bin/cinder runs the jar with target/lib, and compares the jar's modification time with the sources. -->
       <plugin>

@@ -2,7 +2,10 @@ package io.cinder.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cinder.cli.bench.BenchCommand;
+import io.cinder.bench.compare.CompareCommand;
+import io.cinder.bench.scenario.BenchCommand;
+import io.cinder.bench.stress.StressCommand;
+import io.cinder.bench.verify.VerifyCommand;
 import io.cinder.cli.command.ClusterCommand;
 import io.cinder.cli.command.CoordinatorCommand;
 import io.cinder.cli.command.CredentialsCommand;
@@ -10,12 +13,9 @@ import io.cinder.cli.command.DemoCommand;
 import io.cinder.cli.command.LoadCommand;
 import io.cinder.cli.command.NodeCommand;
 import io.cinder.cli.command.SqlCommand;
-import io.cinder.cli.compare.CompareCommand;
-import io.cinder.cli.stress.StressCommand;
-import io.cinder.cli.support.Quantities;
-import io.cinder.cli.verify.VerifyCommand;
 import io.cinder.client.ClientException;
 import io.cinder.core.error.CinderException;
+import io.cinder.tools.support.Quantities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;

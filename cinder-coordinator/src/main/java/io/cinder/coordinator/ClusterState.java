@@ -2,7 +2,7 @@ package io.cinder.coordinator;
 
 import io.cinder.coordinator.balance.MembershipCommands;
 import io.cinder.coordinator.catalog.CatalogState;
-import io.cinder.coordinator.catalog.SnapshotReader;
+import io.cinder.coordinator.catalog.ClusterSnapshotReader;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.correction.EarlierSnapshotReader;
@@ -114,7 +114,7 @@ record ClusterState(
         new RemovalCommands(store, catalog, labels, transactions, history, removals).registerHandlers(handlers);
         new PurgeCommands(store, catalog, tablets, transactions, removals).registerHandlers(handlers);
         new EarlierSnapshotReader(catalog, versionHistory, removals).registerHandlers(handlers);
-        new SnapshotReader(store, catalog, nodes, removals).registerHandlers(handlers);
+        new ClusterSnapshotReader(store, catalog, nodes, removals).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
         new AssignmentReader(store, nodes, catalog, tablets, versions, bindingRecords, config.assignmentPageSize())
                 .registerHandlers(handlers);

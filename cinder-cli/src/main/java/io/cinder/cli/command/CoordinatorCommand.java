@@ -2,10 +2,10 @@ package io.cinder.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.cinder.cli.support.BaseCommand;
 import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.server.CoordinatorServer;
 import io.cinder.server.config.CoordinatorOptions;
+import io.cinder.tools.support.BaseCommand;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

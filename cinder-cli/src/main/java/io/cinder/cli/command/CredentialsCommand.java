@@ -1,7 +1,7 @@
 package io.cinder.cli.command;
 
-import io.cinder.cli.cluster.ClusterCredentials;
-import io.cinder.cli.support.BaseCommand;
+import io.cinder.tools.cluster.ClusterCredentials;
+import io.cinder.tools.support.BaseCommand;
 import picocli.CommandLine.Command;
 
 /// `cinder credentials`.

@@ -1,7 +1,7 @@
 package io.cinder.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.support.RemoteFileLoad;
+import io.cinder.tools.support.RemoteFileLoad;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;

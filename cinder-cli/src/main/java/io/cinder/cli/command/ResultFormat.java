@@ -1,8 +1,8 @@
 package io.cinder.cli.command;
 
-import io.cinder.cli.support.JsonText;
-import io.cinder.cli.support.TextTable;
 import io.cinder.client.SqlResult;
+import io.cinder.tools.support.JsonText;
+import io.cinder.tools.support.TextTable;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Objects;

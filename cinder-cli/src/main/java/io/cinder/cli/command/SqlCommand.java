@@ -2,9 +2,10 @@ package io.cinder.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cinder.cli.support.BaseCommand;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientException;
+import io.cinder.tools.cluster.ConnectionOptions;
+import io.cinder.tools.support.BaseCommand;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;

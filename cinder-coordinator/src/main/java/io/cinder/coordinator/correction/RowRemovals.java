@@ -2,8 +2,8 @@ package io.cinder.coordinator.correction;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.cinder.coordinator.catalog.ClusterSnapshotReader;
 import io.cinder.coordinator.catalog.PartitionState;
-import io.cinder.coordinator.catalog.SnapshotReader;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.RecordType;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// The reverts and deletes of each table. Confined to the event loop.
 ///
 /// They are part of each snapshot and not of any replica, so one takes effect at its log index, whatever disks hold.
-public final class RowRemovals implements SnapshotReader.RemovalSource {
+public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// A scan evaluates each predicate for each row that was loaded before it.
     private static final int MAX_DELETE_COUNT = 256;
 

@@ -1,9 +1,9 @@
 package io.cinder.tests.flink;
 
-import io.cinder.cli.support.RawHttpClient;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawHttpClient;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -15,9 +15,9 @@ import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.planner.ExpressionParser;
 import io.cinder.sql.statement.SqlText;
+import io.cinder.sql.statement.SqlTokenizer;
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.TokenCursor;
-import io.cinder.sql.statement.Tokenizer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +61,7 @@ final class TransformPlanner {
         Stream.concat(
                         assignmentTexts.stream().map(AssignmentText::expression),
                         Stream.of(options.precedingFilter(), options.where()).filter(Objects::nonNull))
-                .flatMap(text -> Tokenizer.tokenize(text).stream())
+                .flatMap(text -> SqlTokenizer.tokenize(text).stream())
                 .filter(Token::isIdentifier)
                 .forEach(token -> mentionedNames.add(token.text()));
         extraColumns = availableColumns.stream()

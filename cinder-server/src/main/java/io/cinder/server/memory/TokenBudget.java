@@ -5,7 +5,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
-import io.cinder.sql.statement.Tokenizer;
+import io.cinder.sql.statement.SqlTokenizer;
 import java.time.Duration;
 
 /// Makes complete statements wait until their tokens and syntax trees fit. Thread-safe.
@@ -34,7 +34,7 @@ public record TokenBudget(MemoryPool smallPool, MemoryPool largePool) {
     /// @param checkActive throws to end the wait
     public MemoryReservation reserveTokens(String sql, Runnable checkActive) {
         MemoryPool pool = sql.length() > StatementBudget.UNCOUNTED_BYTES ? largePool : smallPool;
-        long sizeBytes = BYTES_PER_TOKEN * Math.max(0, Tokenizer.countTokens(sql) - UNCOUNTED_TOKEN_COUNT);
+        long sizeBytes = BYTES_PER_TOKEN * Math.max(0, SqlTokenizer.countTokens(sql) - UNCOUNTED_TOKEN_COUNT);
         MemoryReservation reservation = pool.openReservation("the tokens of a statement");
         while (pool.getUsedBytes() > 0) {
             if (reservation.tryAddBytes(sizeBytes)) {

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.sql.statement.SqlTokenizer;
 import io.cinder.sql.statement.Token;
-import io.cinder.sql.statement.Tokenizer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -132,7 +132,7 @@ public final class LogicalPlanner {
                             0,
                             query.tokens().size() - 1));
         }
-        return Tokenizer.createSyntaxError(
+        return SqlTokenizer.createSyntaxError(
                 query.sql(),
                 token.startOffset(),
                 token.kind() == Token.Kind.END

@@ -1,8 +1,8 @@
 package io.cinder.sql.planner;
 
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.statement.SqlTokenizer;
 import io.cinder.sql.statement.Token;
-import io.cinder.sql.statement.Tokenizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +27,7 @@ public record NormalizedQuery(
 
     /// Returns at least one text, also if `sql` is no valid query.
     public static List<String> listSelectItems(String sql) {
-        return new NormalizedQuery(sql, Tokenizer.tokenize(sql), "", List.of(), List.of()).getSelectItemTexts();
+        return new NormalizedQuery(sql, SqlTokenizer.tokenize(sql), "", List.of(), List.of()).getSelectItemTexts();
     }
 
     public boolean isExplain() {

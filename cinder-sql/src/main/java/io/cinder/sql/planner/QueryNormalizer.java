@@ -8,8 +8,8 @@ import io.cinder.sql.expression.DateUnit;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.HexLiterals;
 import io.cinder.sql.statement.SqlText;
+import io.cinder.sql.statement.SqlTokenizer;
 import io.cinder.sql.statement.Token;
-import io.cinder.sql.statement.Tokenizer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,7 +69,7 @@ final class QueryNormalizer {
 
     QueryNormalizer(String sql, List<? extends @Nullable Object> parameters) {
         this.sql = sql;
-        this.tokens = Tokenizer.tokenize(sql);
+        this.tokens = SqlTokenizer.tokenize(sql);
         this.parameters = parameters.iterator();
     }
 
@@ -123,7 +123,7 @@ final class QueryNormalizer {
     private String rewriteAsOfClause(String tableName) {
         Token value = peekToken(5);
         if (value.kind() != Token.Kind.STRING && value.kind() != Token.Kind.NUMBER) {
-            throw Tokenizer.createSyntaxError(sql, value.startOffset(), "AS OF takes a number or a quoted string");
+            throw SqlTokenizer.createSyntaxError(sql, value.startOffset(), "AS OF takes a number or a quoted string");
         }
         var clause = new AsOfClause(asOfClauses.size(), tableName, matchesAny(2, "TIME"), value.text());
         asOfClauses.add(clause);
@@ -342,6 +342,6 @@ final class QueryNormalizer {
     }
 
     private CinderException createError(String problem) {
-        return Tokenizer.createSyntaxError(sql, peekToken(0).startOffset(), problem);
+        return SqlTokenizer.createSyntaxError(sql, peekToken(0).startOffset(), problem);
     }
 }

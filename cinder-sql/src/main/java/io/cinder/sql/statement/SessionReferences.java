@@ -30,7 +30,7 @@ public final class SessionReferences {
 
     private SessionReferences(String sql) {
         this.sql = sql;
-        this.tokens = Tokenizer.tokenize(sql);
+        this.tokens = SqlTokenizer.tokenize(sql);
     }
 
     public static String replaceReferences(String sql, Resolver resolver) {

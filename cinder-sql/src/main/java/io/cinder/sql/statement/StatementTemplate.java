@@ -17,7 +17,7 @@ public final class StatementTemplate {
 
     public StatementTemplate(String sql) {
         this.sql = sql;
-        this.markerOffsets = Tokenizer.tokenize(sql).stream()
+        this.markerOffsets = SqlTokenizer.tokenize(sql).stream()
                 .filter(token -> token.matches("?"))
                 .mapToInt(Token::startOffset)
                 .toArray();
@@ -34,7 +34,7 @@ public final class StatementTemplate {
     /// Returns a statement without side effects that has the result columns of this one, or nothing if this one returns
     /// no rows. Its parameters are NULL, or 0 where the syntax requires a row count.
     public Optional<String> createProbeStatement() {
-        List<Token> tokens = Tokenizer.tokenize(sql);
+        List<Token> tokens = SqlTokenizer.tokenize(sql);
         if (RESULT_KEYWORDS.stream().noneMatch(tokens.getFirst()::matches)) {
             return Optional.empty();
         }

@@ -27,10 +27,10 @@ public final class TokenCursor {
 
     public TokenCursor(String sql) {
         this.sql = sql;
-        this.tokens = Tokenizer.tokenize(sql);
+        this.tokens = SqlTokenizer.tokenize(sql);
         for (Token token : tokens) {
             if (token.matches(";")) {
-                throw Tokenizer.createSyntaxError(sql, token.startOffset(), "expected one statement per request");
+                throw SqlTokenizer.createSyntaxError(sql, token.startOffset(), "expected one statement per request");
             }
         }
     }
@@ -217,7 +217,7 @@ public final class TokenCursor {
         Token token = peekToken();
         String source = sql.substring(token.startOffset(), token.endOffset());
         String found = isAtEnd() ? "the end of the statement" : Ascii.truncate(source, MAX_QUOTED_CHARACTERS, "...");
-        return Tokenizer.createSyntaxError(
+        return SqlTokenizer.createSyntaxError(
                 sql, token.startOffset(), "expected %s but found %s".formatted(expected, found));
     }
 }

@@ -66,6 +66,6 @@ class TokenizerTest {
     }
 
     private static List<String> listTexts(String sql) {
-        return Tokenizer.tokenize(sql).stream().map(Token::text).toList();
+        return SqlTokenizer.tokenize(sql).stream().map(Token::text).toList();
     }
 }

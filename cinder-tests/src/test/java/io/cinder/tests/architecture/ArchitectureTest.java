@@ -54,10 +54,10 @@ class ArchitectureTest {
     void historyCheckerIsIndependentOfTheSystemThatItChecks() {
         noClasses()
                 .that()
-                .resideInAPackage(getPackages("cli.history"))
+                .resideInAPackage(getPackages("bench.history"))
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.cinder..")
-                        .and(resideOutsideOfPackages(getPackages("cli.history"), getPackages("cli.support"))))
+                        .and(resideOutsideOfPackages(getPackages("bench.history"), getPackages("tools.support"))))
                 .check(CLASSES);
     }
 

@@ -2,11 +2,11 @@ package io.cinder.tests.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.cluster.ClusterOptions;
-import io.cinder.cli.support.Directories;
 import io.cinder.simulation.defect.Defect;
 import io.cinder.simulation.defect.DefectAgent;
 import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tools.cluster.ClusterOptions;
+import io.cinder.tools.support.Directories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;

@@ -3,9 +3,9 @@ package io.cinder.tests.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.support.JsonText;
 import io.cinder.tests.harness.CommandOutput;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.JsonText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

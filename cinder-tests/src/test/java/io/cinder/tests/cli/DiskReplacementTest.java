@@ -2,12 +2,12 @@ package io.cinder.tests.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
-import io.cinder.cli.support.Waits;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.stream.Collectors;

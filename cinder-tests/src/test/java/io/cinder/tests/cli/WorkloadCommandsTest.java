@@ -3,9 +3,9 @@ package io.cinder.tests.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.cluster.ClusterOptions;
-import io.cinder.cli.support.JsonText;
 import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tools.cluster.ClusterOptions;
+import io.cinder.tools.support.JsonText;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

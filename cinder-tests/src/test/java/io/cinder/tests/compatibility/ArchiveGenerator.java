@@ -8,14 +8,14 @@ import static io.cinder.tests.compatibility.ArchivedContents.MERGED_BATCH_COUNT;
 import static io.cinder.tests.compatibility.ArchivedContents.PREPARED_BATCH_INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.bench.ClusterMonitor;
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.RemoteFileLoad;
-import io.cinder.cli.support.Waits;
+import io.cinder.bench.scenario.ClusterMonitor;
 import io.cinder.protocol.transport.Address;
 import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tests.kafka.KafkaBroker;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RemoteFileLoad;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.cinder.tests.compatibility;
 
-import io.cinder.cli.cluster.LocalCluster;
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.Directories;
 import io.cinder.coordinator.consensus.MemberRelocation;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.Directories;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

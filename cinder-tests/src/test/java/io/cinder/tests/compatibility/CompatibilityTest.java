@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.cinder.cli.support.RemoteFileLoad;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RemoteFileLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.support.RawRequest;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -2,12 +2,12 @@ package io.cinder.tests.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.cluster.DiskState;
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.Waits;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.DiskState;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.cinder.tests.harness;
 
 import com.google.common.base.Splitter;
-import io.cinder.cli.cluster.ProcessLifetime;
-import io.cinder.cli.support.Waits;
+import io.cinder.tools.cluster.ProcessLifetime;
+import io.cinder.tools.support.Waits;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package io.cinder.tests.harness;
 
-import io.cinder.cli.cluster.ClusterOptions;
-import io.cinder.cli.cluster.LocalCluster;
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.cluster.TemporaryCluster;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
 import io.cinder.client.CinderClient;
+import io.cinder.tools.cluster.ClusterOptions;
+import io.cinder.tools.cluster.LocalCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.cluster.TemporaryCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

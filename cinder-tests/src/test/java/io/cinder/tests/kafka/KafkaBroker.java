@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.cinder.cli.cluster.PortRange;
+import io.cinder.tools.cluster.PortRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

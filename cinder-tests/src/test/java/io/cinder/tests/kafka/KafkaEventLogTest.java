@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
-import io.cinder.cli.support.Waits;
 import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.load.routine.EventBatch;
@@ -12,6 +11,7 @@ import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.Waits;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;

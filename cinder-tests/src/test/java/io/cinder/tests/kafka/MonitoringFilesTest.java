@@ -2,11 +2,11 @@ package io.cinder.tests.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -5,12 +5,12 @@ import static io.cinder.tests.kafka.TopicFixture.ONLY_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.Waits;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.tests.harness.LoopbackCertificate;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

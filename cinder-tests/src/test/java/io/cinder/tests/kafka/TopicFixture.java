@@ -3,10 +3,10 @@ package io.cinder.tests.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
-import io.cinder.cli.support.Waits;
 import io.cinder.client.CinderClient;
 import io.cinder.client.SqlResult;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.cinder.tests.kafka;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.cli.Main;
-import io.cinder.cli.support.Waits;
+import io.cinder.tools.support.Waits;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;

@@ -3,13 +3,13 @@ package io.cinder.tests.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
-import io.cinder.cli.support.Waits;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

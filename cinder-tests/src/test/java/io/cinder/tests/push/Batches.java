@@ -3,9 +3,9 @@ package io.cinder.tests.push;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

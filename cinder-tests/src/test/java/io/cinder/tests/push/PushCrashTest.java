@@ -2,8 +2,8 @@ package io.cinder.tests.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

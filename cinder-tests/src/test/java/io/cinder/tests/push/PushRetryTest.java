@@ -2,12 +2,12 @@ package io.cinder.tests.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.support.RawHttpClient;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
-import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawHttpClient;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;

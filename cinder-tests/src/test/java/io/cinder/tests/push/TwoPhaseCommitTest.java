@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.support.RawHttpClient;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.Waits;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawHttpClient;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.cinder.tests.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.cluster.LocalProcess;
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

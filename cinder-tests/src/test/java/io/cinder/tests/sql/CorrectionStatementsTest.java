@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.cli.support.RawHttpClient;
-import io.cinder.cli.support.RawRequest;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawHttpClient;
+import io.cinder.tools.support.RawRequest;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;

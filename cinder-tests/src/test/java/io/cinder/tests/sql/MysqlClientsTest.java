@@ -5,12 +5,12 @@ import static io.cinder.tests.sql.JdbcDriver.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinder.cli.support.RawRequest;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
 import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;

@@ -3,12 +3,12 @@ package io.cinder.tests.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
-import io.cinder.cli.support.Waits;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 

@@ -2,11 +2,11 @@ package io.cinder.tests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.cli.support.RawRequest;
-import io.cinder.cli.support.RawResponse;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;

@@ -1,0 +1,108 @@
+package io.cinder.bench.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.client.CinderClient;
+import io.cinder.client.SqlResult;
+import io.cinder.tools.support.JsonText;
+import io.cinder.tools.support.Waits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/// A temporary topic, its producer, and the routine load that consumes it into a table. Thread-safe.
+public final class KafkaFeed implements AutoCloseable {
+    private final CinderClient client;
+    private final String database;
+    private final String topic = "cinder-" + UUID.randomUUID();
+    private final long[] sentCounts;
+    private final Admin admin;
+    private final KafkaProducer<byte[], byte[]> producer;
+
+    public KafkaFeed(String brokers, int partitionCount, CinderClient client, String database, String table) {
+        this.client = client;
+        this.database = database;
+        sentCounts = new long[partitionCount];
+        admin = Admin.create(Map.of("bootstrap.servers", brokers));
+        admin.createTopics(List.of(new NewTopic(topic, Optional.of(partitionCount), Optional.empty())))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        // With several requests in flight, a retry while the new topic gets its leaders can reorder records.
+        producer = new KafkaProducer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        brokers,
+                        "batch.size",
+                        256 << 10,
+                        "max.in.flight.requests.per.connection",
+                        1),
+                new ByteArraySerializer(),
+                new ByteArraySerializer());
+        client.executeStatement(database, """
+                CREATE ROUTINE LOAD feed ON %s FROM KAFKA (
+                  "kafka_broker_list" = "%s", "kafka_topic" = "%s", "property.kafka_default_offsets" = "0")
+                """.formatted(table, brokers, topic));
+    }
+
+    public synchronized void sendRecord(int partition, byte[] value) {
+        // A record that cannot be delivered shows as an offset that is never loaded.
+        var _ = producer.send(new ProducerRecord<>(topic, partition, null, value));
+        sentCounts[partition]++;
+    }
+
+    /// Returns the number of records sent to each partition.
+    public synchronized long[] getSentCounts() {
+        return sentCounts.clone();
+    }
+
+    public void flushRecords() {
+        producer.flush();
+    }
+
+    public void setPaused(boolean paused) {
+        client.executeStatement(database, (paused ? "PAUSE" : "RESUME") + " ROUTINE LOAD FOR feed");
+    }
+
+    /// Returns the stored offset of each partition.
+    public long[] readNextOffsets() {
+        SqlResult result = client.executeQuery(database, "SHOW ROUTINE LOAD FOR feed");
+        int columnIndex =
+                result.columns().stream().map(SqlResult.Field::name).toList().indexOf("NextOffsets");
+        JsonNode offsets =
+                JsonText.parseValue(String.valueOf(result.rows().getFirst().get(columnIndex)), JsonNode.class);
+        return IntStream.range(0, sentCounts.length)
+                .mapToLong(partition ->
+                        offsets.required(Integer.toString(partition)).asLong())
+                .toArray();
+    }
+
+    /// Waits until the records sent so far are visible.
+    public void waitUntilLoaded(Duration timeout) {
+        long[] expectedOffsets = getSentCounts();
+        Waits.waitUntil(
+                "the routine load has caught up", timeout, () -> coversOffsets(readNextOffsets(), expectedOffsets));
+    }
+
+    public static boolean coversOffsets(long[] offsets, long[] expectedOffsets) {
+        return IntStream.range(0, offsets.length)
+                .allMatch(partition -> offsets[partition] >= expectedOffsets[partition]);
+    }
+
+    @Override
+    public void close() {
+        try (admin;
+                producer) {
+            admin.deleteTopics(List.of(topic));
+            client.executeStatement(database, "STOP ROUTINE LOAD FOR feed");
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/// `cinder compare`: loads the same files into Cinder, ClickHouse and DuckDB.
-@NullMarked
-package io.cinder.cli.compare;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package io.cinder.cli.history;
-
-/// Identifies the rows of a batch.
-///
-/// @param checksum the sum of a random value in each row
-public record Digest(long rowCount, long checksum) {}

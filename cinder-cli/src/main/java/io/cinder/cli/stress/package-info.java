@@ -1,5 +1,0 @@
-/// `cinder stress`: mixes the requests that need the most memory, and checks that none ends a process.
-@NullMarked
-package io.cinder.cli.stress;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/// What several commands share: JSON, quantities, text tables, waiting, and a low-level HTTP client.
-@NullMarked
-package io.cinder.cli.support;
-
-import org.jspecify.annotations.NullMarked;
