@@ -78,7 +78,7 @@ public record RemovalCommands(
         TableState table = catalog.getTable(command.tableId());
         DatabaseId databaseId = table.getDescriptor().databaseId();
         Label label = command.label();
-        Optional<CommittedLoad> original = label == null ? Optional.empty() : labels.findLoad(databaseId, label);
+        Optional<CommittedLoad> original = label == null ? Optional.empty() : labels.findLoad(table, label);
         if (original.isPresent()) {
             command.checkRepeats(original.get());
             return;

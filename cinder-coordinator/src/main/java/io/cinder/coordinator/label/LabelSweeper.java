@@ -44,7 +44,7 @@ public final class LabelSweeper implements LeaderTask {
         cursor = new byte[0];
         visitedCount = 0;
         labels.getRecords().scanEntries(fromKey, (key, record) -> {
-            if (labels.isExpired(record, logTimeMillis)) {
+            if (record.listCommits().stream().anyMatch(commit -> labels.isExpired(commit, logTimeMillis))) {
                 expiredKeys.add(key);
             }
             visitedCount++;

@@ -25,11 +25,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The committed labels, on disk only. Confined to the event loop.
 ///
 /// The key is the first 128 bits of the SHA-256 of the database ID and the label, so that no client can make two
-/// labels collide. A record whose table was dropped counts as absent.
+/// labels collide.
+///
+/// A commit belongs to its table's ID, and counts as absent while that table is dropped. Another table may commit the
+/// label meanwhile, so after a `RECOVER`, several tables can each have their own commit of one label.
 public final class LabelTable {
     static final int KEY_BYTES = 16;
 
@@ -37,6 +43,7 @@ public final class LabelTable {
     private static final long REVERTED_REMOVAL_COUNT = -1;
 
     /// @param removalCount the table's removal count at the commit
+    /// @param earlierCommits those of other tables, newest first; their own lists are empty
     record CompactRecord(
             TransactionId transactionId,
             TableId tableId,
@@ -44,7 +51,26 @@ public final class LabelTable {
             long commitIndex,
             long rowCount,
             long removalCount,
-            long logTimeSeconds) {}
+            long logTimeSeconds,
+            List<CompactRecord> earlierCommits) {
+        CompactRecord withRemovalCount(long count) {
+            return new CompactRecord(
+                    transactionId, tableId, fingerprint, commitIndex, rowCount, count, logTimeSeconds, earlierCommits);
+        }
+
+        CompactRecord withEarlierCommits(List<CompactRecord> commits) {
+            return new CompactRecord(
+                    transactionId, tableId, fingerprint, commitIndex, rowCount, removalCount, logTimeSeconds, commits);
+        }
+
+        /// Returns this commit and the earlier ones.
+        List<CompactRecord> listCommits() {
+            return earlierCommits.isEmpty()
+                    ? List.of(this)
+                    : Stream.concat(Stream.of(withEarlierCommits(List.of())), earlierCommits.stream())
+                            .toList();
+        }
+    }
 
     /// Deletes those of the records that are still expired.
     @TypeId(207)
@@ -62,23 +88,33 @@ public final class LabelTable {
         handlers.addInternalCommand(DeleteLabels.class, this::deleteLabels);
     }
 
-    public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label) {
-        return records.findValue(computeKey(databaseId, label))
-                .flatMap(record -> catalog.findTable(record.tableId())
-                        .map(table -> new CommittedLoad(
-                                record.transactionId(),
-                                record.tableId(),
-                                record.fingerprint(),
-                                record.commitIndex(),
-                                record.rowCount(),
-                                table.getRemovalCount() > record.removalCount())));
+    /// Returns the table's own commit of `label`, or else the one of another table with which a load would conflict.
+    public Optional<CommittedLoad> findLoad(TableState table, Label label) {
+        return findLoad(table.getDescriptor().databaseId(), label, table.getId());
+    }
+
+    /// Returns the commit of `preferredTableId`, or else the newest one of a table that is not dropped.
+    public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label, @Nullable TableId preferredTableId) {
+        CommittedLoad load = null;
+        for (CompactRecord commit : readCommits(computeKey(databaseId, label))) {
+            TableState table = catalog.findTable(commit.tableId()).orElse(null);
+            if (table != null && (load == null || commit.tableId().equals(preferredTableId))) {
+                load = new CommittedLoad(
+                        commit.transactionId(),
+                        commit.tableId(),
+                        commit.fingerprint(),
+                        commit.commitIndex(),
+                        commit.rowCount(),
+                        table.getRemovalCount() > commit.removalCount());
+            }
+        }
+        return Optional.ofNullable(load);
     }
 
     /// Returns whether the record of this commit is still stored, even if it counts as absent.
     public boolean hasRecord(DatabaseId databaseId, Label label, TransactionId transactionId) {
-        return records.findValue(computeKey(databaseId, label))
-                .filter(record -> record.transactionId().equals(transactionId))
-                .isPresent();
+        return readCommits(computeKey(databaseId, label)).stream()
+                .anyMatch(commit -> commit.transactionId().equals(transactionId));
     }
 
     /// Adds a listener that runs within the command that deletes a transaction's label, and may change state.
@@ -98,33 +134,31 @@ public final class LabelTable {
 
     public void addLabel(
             TableState table, Label label, TransactionId transactionId, Fingerprint fingerprint, long rowCount) {
-        records.putValue(
-                computeKey(table.getDescriptor().databaseId(), label),
-                new CompactRecord(
-                        transactionId,
-                        table.getId(),
-                        fingerprint,
-                        store.getLogIndex(),
-                        rowCount,
-                        table.getRemovalCount(),
-                        TimeUnit.MILLISECONDS.toSeconds(store.getLogTimeMillis())));
+        byte[] key = computeKey(table.getDescriptor().databaseId(), label);
+        var commits = new ArrayList<>(readCommits(key));
+        commits.removeIf(commit -> isExpired(commit, store.getLogTimeMillis()));
+        commits.addFirst(new CompactRecord(
+                transactionId,
+                table.getId(),
+                fingerprint,
+                store.getLogIndex(),
+                rowCount,
+                table.getRemovalCount(),
+                TimeUnit.MILLISECONDS.toSeconds(store.getLogTimeMillis()),
+                List.of()));
+        writeCommits(key, commits);
     }
 
     /// Tells later duplicates of this commit that its rows are removed.
     public void markReverted(DatabaseId databaseId, Label label, TransactionId transactionId) {
         byte[] key = computeKey(databaseId, label);
-        records.findValue(key)
-                .filter(record -> record.transactionId().equals(transactionId))
-                .ifPresent(record -> records.putValue(
-                        key,
-                        new CompactRecord(
-                                transactionId,
-                                record.tableId(),
-                                record.fingerprint(),
-                                record.commitIndex(),
-                                record.rowCount(),
-                                REVERTED_REMOVAL_COUNT,
-                                record.logTimeSeconds())));
+        writeCommits(
+                key,
+                readCommits(key).stream()
+                        .map(commit -> commit.transactionId().equals(transactionId)
+                                ? commit.withRemovalCount(REVERTED_REMOVAL_COUNT)
+                                : commit)
+                        .toList());
     }
 
     StoredMap<CompactRecord> getRecords() {
@@ -146,12 +180,24 @@ public final class LabelTable {
     private void deleteLabels(DeleteLabels command) {
         for (byte[] key : command.keys()) {
             // The label of a dropped table may have committed again since the leader read it.
-            records.findValue(key)
-                    .filter(record -> isExpired(record, store.getLogTimeMillis()))
-                    .ifPresent(record -> {
-                        records.deleteValue(key);
-                        deleteListeners.forEach(listener -> listener.accept(record.transactionId()));
-                    });
+            List<CompactRecord> commits = readCommits(key);
+            Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
+            writeCommits(key, commits.stream().filter(isExpired.negate()).toList());
+            commits.stream()
+                    .filter(isExpired)
+                    .forEach(commit -> deleteListeners.forEach(listener -> listener.accept(commit.transactionId())));
+        }
+    }
+
+    private List<CompactRecord> readCommits(byte[] key) {
+        return records.findValue(key).map(CompactRecord::listCommits).orElse(List.of());
+    }
+
+    private void writeCommits(byte[] key, List<CompactRecord> commits) {
+        if (commits.isEmpty()) {
+            records.deleteValue(key);
+        } else {
+            records.putValue(key, commits.getFirst().withEarlierCommits(commits.subList(1, commits.size())));
         }
     }
 

@@ -61,7 +61,7 @@ public final class TransactionCommands {
         TableState table = catalog.getTable(command.tableId());
         DatabaseId databaseId = table.getDescriptor().databaseId();
         Optional<CommittedLoad> committed =
-                Optional.ofNullable(command.label()).flatMap(label -> labels.findLoad(databaseId, label));
+                Optional.ofNullable(command.label()).flatMap(label -> labels.findLoad(table, label));
         if (committed.isPresent()) {
             return new BeginTransaction.LabelCommitted(committed.get());
         }
@@ -84,7 +84,7 @@ public final class TransactionCommands {
         return catalog.findTable(command.tableId()).filter(table -> {
             DatabaseId databaseId = table.getDescriptor().databaseId();
             return transactions.copyAttempts(databaseId, label).isEmpty()
-                    && labels.findLoad(databaseId, label).isEmpty();
+                    && labels.findLoad(table, label).isEmpty();
         });
     }
 

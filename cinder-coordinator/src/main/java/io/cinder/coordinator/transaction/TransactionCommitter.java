@@ -66,7 +66,9 @@ public final class TransactionCommitter {
         OpenTransaction transaction = open.get();
         validateRequest(transaction, commit);
         Optional<CommittedLoad> winner = findCommittedLoad(commit);
-        if (winner.isPresent()) {
+        // A two-phase transaction reserves its label, so only a table that has been recovered since can have it too.
+        if (winner.isPresent()
+                && (transaction.twoPhase() == null || winner.get().tableId().equals(commit.tableId()))) {
             abortLoser(transaction, winner.get().transactionId());
             return new CommitTransaction.LabelCommitted(winner.get());
         }
@@ -129,8 +131,7 @@ public final class TransactionCommitter {
         Label label = commit.label();
         return label == null
                 ? Optional.empty()
-                : catalog.findTable(commit.tableId())
-                        .flatMap(table -> labels.findLoad(table.getDescriptor().databaseId(), label));
+                : catalog.findTable(commit.tableId()).flatMap(table -> labels.findLoad(table, label));
     }
 
     private static void validateRequest(OpenTransaction transaction, CommitTransaction commit) {

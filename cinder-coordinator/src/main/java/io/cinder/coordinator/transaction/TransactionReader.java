@@ -48,8 +48,12 @@ public final class TransactionReader {
     }
 
     private GetLabelState.Response getLabelState(GetLabelState request) {
-        Optional<CommittedLoad> load = labels.findLoad(request.databaseId(), request.label());
-        if (load.isPresent()) {
+        Optional<CommittedLoad> load = labels.findLoad(request.databaseId(), request.label(), request.tableId());
+        if (load.isPresent()
+                && (load.get().tableId().equals(request.tableId())
+                        || transactions
+                                .findLabelReservation(request.databaseId(), request.label())
+                                .isEmpty())) {
             return new GetLabelState.Response(LabelState.VISIBLE, load.get());
         }
         List<OpenTransaction> attempts = transactions.copyAttempts(request.databaseId(), request.label());

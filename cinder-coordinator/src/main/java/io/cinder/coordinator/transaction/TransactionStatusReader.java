@@ -10,6 +10,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LabelState;
@@ -36,7 +37,7 @@ public record TransactionStatusReader(
                         .filter(status -> status.databaseId().equals(request.databaseId()))
                         .orElseThrow(() -> createNotFoundError(id));
             case TransactionSelector.ByLabel(Label label) ->
-                findLabelHolder(request.databaseId(), label)
+                findLabelHolder(request.databaseId(), label, null)
                         .or(() -> findLastClosed(request.databaseId(), label)
                                 .filter(status -> status.state() == LabelState.ABORTED))
                         .orElseThrow(() -> new CinderException(
@@ -49,9 +50,12 @@ public record TransactionStatusReader(
         return findStatus(id).orElseThrow(() -> createNotFoundError(id));
     }
 
-    /// Returns the transaction that committed `label`, or else the oldest open one with it.
-    Optional<TransactionStatus> findLabelHolder(DatabaseId databaseId, Label label) {
-        return labels.findLoad(databaseId, label)
+    /// Returns the transaction that committed `label`, or else the oldest open one with it. The commit of a recovered
+    /// table does not hide a two-phase transaction that has reserved the label, except from that table's own loads.
+    Optional<TransactionStatus> findLabelHolder(DatabaseId databaseId, Label label, @Nullable TableId tableId) {
+        return labels.findLoad(databaseId, label, tableId)
+                .filter(load -> load.tableId().equals(tableId)
+                        || transactions.findLabelReservation(databaseId, label).isEmpty())
                 .map(load -> describeLoad(databaseId, label, load))
                 .or(() -> transactions.copyAttempts(databaseId, label).stream()
                         .findFirst()

@@ -72,7 +72,7 @@ public final class TwoPhaseCommands {
         nodes.checkCurrent(begin.loader());
         TableDescriptor table = statuses.catalog().getTable(begin.tableId()).getDescriptor();
         Label label = requireNonNull(begin.label());
-        Optional<TransactionStatus> holder = statuses.findLabelHolder(table.databaseId(), label);
+        Optional<TransactionStatus> holder = statuses.findLabelHolder(table.databaseId(), label, table.id());
         if (holder.isPresent()) {
             boolean isRepeated = transactions.findByRequest(begin).isPresent();
             return new BeginTwoPhase.Response(

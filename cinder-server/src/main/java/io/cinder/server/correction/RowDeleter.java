@@ -48,7 +48,7 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
                 label,
                 DeleteRows.computeFingerprint(statement.condition()));
         if (label != null) {
-            CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label))
+            CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
                     .load();
             if (original != null) {
                 command.checkRepeats(original);

@@ -111,7 +111,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 LoadSource.FILE_LOAD);
         BeginTransaction begin = context.callOnEventLoop(
                 () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())));
-        CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label))
+        CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
                 .load();
         context.callCoordinator(new SubmitFileLoad(UUID.randomUUID(), begin, spec, plan.files(), plan.fingerprint()));
         return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
