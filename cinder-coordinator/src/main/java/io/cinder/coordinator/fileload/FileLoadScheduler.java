@@ -4,14 +4,17 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.CommandBatcher;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /// Shares the nodes' task slots among the running jobs, during one leader term. Confined to the event loop.
 ///
@@ -19,7 +22,9 @@ import java.util.TreeMap;
 /// itself, as tasks end.
 public final class FileLoadScheduler implements LeaderTask {
     private final SchedulerContext context;
-    private final Map<TransactionId, JobDriver> drivers = new TreeMap<>();
+    private final Map<Object, JobDriver> drivers = new LinkedHashMap<>();
+    /// Each plans the running jobs of one kind.
+    private final List<Runnable> planners = new ArrayList<>();
 
     public FileLoadScheduler(
             Environment environment,
@@ -29,16 +34,26 @@ public final class FileLoadScheduler implements LeaderTask {
             CatalogState catalog,
             FileLoadJobs jobs) {
         context = new SchedulerContext(
-                environment.scheduler(), batcher, nodes, catalog, jobs, new TaskDispatcher(environment, rpc, nodes));
+                environment.scheduler(),
+                batcher,
+                nodes,
+                catalog,
+                new TaskDispatcher(environment, rpc, nodes),
+                this::startTasks);
+        addJobKind(jobs::getRunningJobs, (_, job) -> new FileLoadDriver(context, jobs, job));
+    }
+
+    public <J> void addJobKind(
+            Supplier<Collection<J>> runningJobs, BiFunction<SchedulerContext, J, JobDriver> driverFactory) {
+        planners.add(() -> List.copyOf(runningJobs.get())
+                .forEach(job -> drivers.computeIfAbsent(job, _ -> driverFactory.apply(context, job))
+                        .planWork()));
     }
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
         drivers.values().removeIf(driver -> !driver.isActive());
-        for (FileLoadJob job : List.copyOf(context.jobs().getRunningJobs())) {
-            drivers.computeIfAbsent(job.getId(), _ -> new JobDriver(context, job, this::startTasks))
-                    .planWork();
-        }
+        planners.forEach(Runnable::run);
         startTasks();
         return List.of();
     }

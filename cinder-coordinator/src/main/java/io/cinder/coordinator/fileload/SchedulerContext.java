@@ -9,13 +9,15 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import java.util.List;
 
 /// What the leader's job drivers share.
-record SchedulerContext(
+///
+/// @param onProgress to be run when a slot may have become free, or a task may have become due
+public record SchedulerContext(
         Scheduler scheduler,
         CommandBatcher batcher,
         NodeRegistry nodes,
         CatalogState catalog,
-        FileLoadJobs jobs,
-        TaskDispatcher dispatcher) {
+        TaskDispatcher dispatcher,
+        Runnable onProgress) {
     /// Returns the holders that have neither restarted nor died since they stored their copy.
     List<NodeIncarnation> findLiveHolders(FileTaskResult.SplitLoaded result) {
         return result.holders().stream()

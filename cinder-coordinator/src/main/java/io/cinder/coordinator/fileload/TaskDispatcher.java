@@ -26,10 +26,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Runs tasks on nodes, and tracks the nodes' slots and failures for one leader term. Confined to the event loop.
-final class TaskDispatcher {
+public final class TaskDispatcher {
     /// Keeps a node that fails at once from taking, and failing, every task.
     private static final long FAILURE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -76,9 +77,13 @@ final class TaskDispatcher {
                         : worker.runningTaskCount < worker.slotCount);
     }
 
-    Optional<NodeRecord> findLeastBusyNode() {
-        return nodes.getNodes().stream()
-                .filter(node -> node.isActive() && hasFreeSlot(node))
+    public Optional<NodeRecord> findLeastBusyNode() {
+        return findLeastBusyNode(nodes.getNodes().stream().filter(NodeRecord::isActive));
+    }
+
+    public Optional<NodeRecord> findLeastBusyNode(Stream<NodeRecord> candidates) {
+        return candidates
+                .filter(this::hasFreeSlot)
                 .min(Comparator.comparingInt(node -> getWorker(node).runningTaskCount));
     }
 
@@ -99,7 +104,7 @@ final class TaskDispatcher {
     }
 
     /// Polls the task while `isNeeded`. The node stops a task that is no longer polled.
-    CompletableFuture<FileTaskResult> runTask(NodeRecord node, FileTask task, BooleanSupplier isNeeded) {
+    public CompletableFuture<FileTaskResult> runTask(NodeRecord node, FileTask task, BooleanSupplier isNeeded) {
         Worker worker = getWorker(node);
         worker.runningTaskCount++;
         var start = new StartFileTask(node.descriptor().incarnation(), random.nextLong(), task);
