@@ -55,7 +55,7 @@ final class MysqlCommandLoop {
             PreparedStatements preparedStatements,
             ClientCharacterSet characterSet) {
         this.channel = channel;
-        this.responses = new ResponseWriter(channel, session.getVariables()::isAutocommit);
+        this.responses = new ResponseWriter(channel, session);
         this.statements = statements;
         this.session = session;
         this.memory = memory;

@@ -131,7 +131,7 @@ public final class MysqlServer implements Closeable {
     }
 
     private static void sendFinalError(PacketChannel channel, CinderException error) throws IOException {
-        new ResponseWriter(channel, () -> true).writeError(error);
+        new ResponseWriter(channel, null).writeError(error);
         channel.flush();
     }
 

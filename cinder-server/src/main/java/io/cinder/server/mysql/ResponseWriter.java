@@ -8,18 +8,19 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.query.ResultColumn;
 import io.cinder.server.sql.QueryRows;
+import io.cinder.server.sql.Session;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.server.sql.TextBuffer;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Writes the OK, ERR, EOF and result set packets of one connection.
 final class ResponseWriter {
+    static final int STATUS_IN_TRANSACTION = 0x0001;
     static final int STATUS_AUTOCOMMIT = 0x0002;
     static final int STATUS_CURSOR_EXISTS = 0x0040;
     static final int STATUS_LAST_ROW_SENT = 0x0080;
@@ -35,12 +36,12 @@ final class ResponseWriter {
     private static final int FLOATING_POINT_SCALE = 31;
 
     private final PacketChannel channel;
-    /// Drivers read the session's autocommit mode from the status flags of each response.
-    private final BooleanSupplier autocommit;
+    /// Null before the login.
+    private final @Nullable Session session;
 
-    ResponseWriter(PacketChannel channel, BooleanSupplier autocommit) {
+    ResponseWriter(PacketChannel channel, @Nullable Session session) {
         this.channel = channel;
-        this.autocommit = autocommit;
+        this.session = session;
     }
 
     void writeOk() throws IOException {
@@ -70,7 +71,7 @@ final class ResponseWriter {
         Payload.writeLength(payload, done.affectedRowCount());
         payload.writeByte(0); // last insert ID
         payload.writeShortLE(getStatusFlags());
-        payload.writeShortLE(0); // warning count
+        payload.writeShortLE(getWarningCount());
         if (!done.message().isEmpty()) {
             Payload.writeString(payload, done.message());
         }
@@ -170,11 +171,22 @@ final class ResponseWriter {
     }
 
     void writeEof(int cursorStatus) throws IOException {
-        channel.startPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(getStatusFlags() | cursorStatus);
+        channel.startPacket()
+                .writeByte(EOF_HEADER)
+                .writeShortLE(getWarningCount())
+                .writeShortLE(getStatusFlags() | cursorStatus);
         channel.endPacket();
     }
 
     private int getStatusFlags() {
-        return autocommit.getAsBoolean() ? STATUS_AUTOCOMMIT : 0;
+        if (session == null) {
+            return STATUS_AUTOCOMMIT;
+        }
+        return (session.getVariables().isAutocommit() ? STATUS_AUTOCOMMIT : 0)
+                | (session.isInTransaction() ? STATUS_IN_TRANSACTION : 0);
+    }
+
+    private int getWarningCount() {
+        return session == null ? 0 : session.getWarnings().size();
     }
 }

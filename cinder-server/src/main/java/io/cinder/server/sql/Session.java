@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.user.UserAccount;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Session {
     private boolean singleStatement;
     private boolean transactionBegun;
     private boolean wroteInTransaction;
+    private List<String> warnings = List.of();
 
     Session(int id, UserAccount loginAccount, String clientAddress, Runnable disconnectAction) {
         this.id = id;
@@ -88,6 +90,15 @@ public final class Session {
         disconnectAction.run();
     }
 
+    /// Returns the warnings of the last statement.
+    public List<String> getWarnings() {
+        return warnings;
+    }
+
+    void setWarnings(List<String> warnings) {
+        this.warnings = List.copyOf(warnings);
+    }
+
     /// Drivers wrap reads in transactions, so these are accepted. [StatementContext#checkWritable] refuses writes.
     void beginTransaction() {
         transactionBegun = true;
@@ -100,6 +111,11 @@ public final class Session {
 
     public void recordWrite() {
         wroteInTransaction = !variables.isAutocommit();
+    }
+
+    /// Some drivers send `COMMIT` and `ROLLBACK` only while the server reports this.
+    public boolean isInTransaction() {
+        return transactionBegun || wroteInTransaction;
     }
 
     /// Returns whether a statement of the transaction wrote rows.

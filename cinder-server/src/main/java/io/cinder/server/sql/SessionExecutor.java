@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Runs `USE`, `SET`, `KILL`, transaction control, and the `SHOW` statements about sessions.
 public final class SessionExecutor implements StatementExecutor<SessionStatement> {
+    /// MySQL's `ER_UNKNOWN_ERROR`.
+    private static final int WARNING_CODE = 1105;
+
     /// As in MySQL, without `FULL`.
     private static final int MAX_LISTED_CHARACTERS = 100;
 
@@ -39,7 +42,7 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                 return showVariables(session.getVariables(), filter);
             }
             case SessionStatement.ShowWarnings(RowFilter filter) -> {
-                return showWarnings(filter);
+                return showWarnings(context, filter);
             }
             case SessionStatement.ShowProcessList show -> {
                 return showProcessList(show, context.getAccount());
@@ -49,9 +52,7 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                         name.equalsIgnoreCase(InformationSchema.NAME)
                                 ? InformationSchema.NAME
                                 : context.readDatabase(name).name());
-            case SessionStatement.SetVariables(var assignments) ->
-                assignments.forEach(assignment -> session.getVariables()
-                        .setValue(assignment.name(), evaluateExpression(assignment.expression(), context)));
+            case SessionStatement.SetVariables(var assignments) -> setVariables(assignments, context);
             case SessionStatement.Kill kill -> killSession(kill, context.getAccount());
             case SessionStatement.Begin _ -> session.beginTransaction();
             case SessionStatement.Commit _ -> session.endTransaction();
@@ -75,6 +76,17 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                 "The statement has no effect over HTTP, where each request has its own session: " + advice);
     }
 
+    private void setVariables(List<SessionStatement.Assignment> assignments, StatementContext context) {
+        SessionVariables variables = context.getSession().getVariables();
+        boolean wasAutocommit = variables.isAutocommit();
+        assignments.forEach(assignment ->
+                variables.setValue(assignment.name(), evaluateExpression(assignment.expression(), context)));
+        // As in MySQL, enabling autocommit commits.
+        if (!wasAutocommit && variables.isAutocommit()) {
+            context.getSession().endTransaction();
+        }
+    }
+
     /// Returns the text of the value, or null for `DEFAULT` and NULL.
     private @Nullable String evaluateExpression(String expression, StatementContext context) {
         var tokens = new TokenCursor(expression);
@@ -95,11 +107,14 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                 .createResult(variables.getNames(), filter);
     }
 
-    /// There are never warnings: a statement either does exactly what it says or fails.
-    private static StatementResult showWarnings(RowFilter filter) {
+    /// Keeps the warnings for the next `SHOW WARNINGS`, as MySQL does.
+    private static StatementResult showWarnings(StatementContext context, RowFilter filter) {
+        context.getSession().getWarnings().forEach(context::addWarning);
         return new ResultTable<String>()
-                .addNulls(DataType.STRING, "Level", "Code", "Message")
-                .createResult(List.of(), filter);
+                .addText("Level", _ -> "Warning")
+                .addNumber("Code", _ -> WARNING_CODE)
+                .addText("Message", message -> message)
+                .createResult(context.getWarnings(), filter);
     }
 
     private StatementResult showProcessList(SessionStatement.ShowProcessList show, UserAccount account) {

@@ -44,7 +44,9 @@ public final class SqlRoutes {
             exchange.addDisconnectListener(() -> session.cancelStatement("the client disconnected"));
             ResponseStream response = exchange.openResponseStream(HttpExchange.JSON_CONTENT_TYPE);
             statements.executeStatement(
-                    session, StatementService.decodeText(exchange.getBody()), result -> writeResult(result, response));
+                    session,
+                    StatementService.decodeText(exchange.getBody()),
+                    result -> writeResult(result, session.getWarnings(), response));
             response.finish();
         } finally {
             sessions.closeSession(session);
@@ -64,7 +66,8 @@ public final class SqlRoutes {
         }
     }
 
-    private static void writeResult(StatementResult result, OutputStream output) throws IOException {
+    private static void writeResult(StatementResult result, List<String> warnings, OutputStream output)
+            throws IOException {
         try (JsonGenerator json = JSON.createGenerator(output)) {
             json.writeStartObject();
             switch (result) {
@@ -79,6 +82,10 @@ public final class SqlRoutes {
                     }
                 }
                 case StatementResult.Rows rows -> writeRows(json, rows, output);
+            }
+            if (!warnings.isEmpty()) {
+                json.writeFieldName("warnings");
+                json.writeArray(warnings.toArray(String[]::new), 0, warnings.size());
             }
             json.writeEndObject();
             json.writeRaw('\n');

@@ -39,9 +39,11 @@ public final class StatementContext {
     private final long deadlineNanos;
     private final CompletableFuture<CinderException> cancellation = new CompletableFuture<>();
     private final List<Runnable> cleanupActions = new ArrayList<>();
+    private final List<String> warnings = new ArrayList<>();
     private final String sql;
     private UserAccount account;
     private boolean columnsOnly;
+    private boolean changeRequested;
 
     StatementContext(NodeContext node, Session session, String sql) {
         this.node = node;
@@ -89,6 +91,15 @@ public final class StatementContext {
 
     public Duration getRemainingTime() {
         return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    }
+
+    /// Reports something that the statement ignored or omitted. Call it before the statement returns its result.
+    public void addWarning(String message) {
+        warnings.add(message);
+    }
+
+    List<String> getWarnings() {
+        return warnings;
     }
 
     /// Runs `action` when the statement ends, after its result has been sent.
@@ -172,6 +183,12 @@ public final class StatementContext {
         if (session.getVariables().isReadOnly()) {
             throw new CinderException(ErrorCode.ACCESS_DENIED, "Cannot make changes while transaction_read_only is 1");
         }
+        changeRequested = true;
+    }
+
+    /// Returns whether the statement may have changed data, although it failed with `error`.
+    boolean mayHaveCommitted(CinderException error) {
+        return changeRequested && (error.getCode().isRetryable() || error.getCode() == ErrorCode.QUERY_CANCELLED);
     }
 
     public ClusterSnapshot takeSnapshot(Collection<TableId> tableIds) {

@@ -101,6 +101,7 @@ public final class StatementService {
             context.addCleanupAction(tokenBudget.reserveTokens(sql, context::checkNotCancelled)::close);
             context.refreshAccount(authenticator);
             StatementResult result = dispatchStatement(new TokenCursor(sql), context);
+            session.setWarnings(context.getWarnings());
             if (result instanceof StatementResult.Done done && done.affectedRowCount() > 0) {
                 session.recordWrite();
             }
@@ -108,6 +109,10 @@ public final class StatementService {
             statementCounter.labelValues("OK").inc();
         } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
             CinderException error = CinderException.from(failure);
+            session.setWarnings(List.of());
+            if (context.mayHaveCommitted(error)) {
+                session.recordWrite();
+            }
             statementCounter.labelValues(error.getCode().name()).inc();
             if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOG.error("A statement of sessionId={} failed", session.getId(), failure);

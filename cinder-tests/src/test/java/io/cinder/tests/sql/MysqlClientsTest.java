@@ -160,6 +160,29 @@ class MysqlClientsTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void rollbackFailsOnlyIfTheTransactionWroteRows(JdbcDriver driver) throws SQLException {
+        try (Connection connection = driver.connect(cluster, cluster.createDatabase("CREATE TABLE t (n INT)"));
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.execute("INSERT INTO t VALUES (1)");
+            assertThatThrownBy(connection::rollback).hasMessageContaining("Cannot roll back");
+
+            statement.execute("INSERT INTO t VALUES (2)");
+            connection.commit();
+            assertThatThrownBy(() -> statement.execute("INSERT INTO t VALUES ('x')"))
+                    .hasMessageContaining("INVALID_ROW");
+            statement.execute("ROLLBACK");
+
+            // The session cannot know whether a statement committed before its timeout.
+            statement.execute("SET max_execution_time = 200");
+            String endlessInsert = "INSERT INTO t " + ENDLESS_QUERY.replace("numbers", database + ".numbers");
+            assertThatThrownBy(() -> statement.execute(endlessInsert)).hasMessageContaining("TIMEOUT");
+            assertThatThrownBy(connection::rollback).hasMessageContaining("Cannot roll back");
+        }
+    }
+
     @Test
     void cursorReturnsAllRowsWhileOtherStatementsRun() throws SQLException {
         try (Connection connection = JdbcDriver.MYSQL_CURSOR.connect(cluster, database);
