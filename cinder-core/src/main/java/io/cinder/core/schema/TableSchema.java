@@ -2,6 +2,7 @@ package io.cinder.core.schema;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,18 @@ public record TableSchema(
 
     public TableSchema withSharedTablets(boolean isShared) {
         return new TableSchema(version, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, isShared);
+    }
+
+    /// Returns the same version with each column replaced by the result of `mapper`.
+    public TableSchema mapColumns(UnaryOperator<Column> mapper) {
+        return new TableSchema(
+                version,
+                columns.stream().map(mapper).toList(),
+                sortColumnIds,
+                hashColumnIds,
+                bucketCount,
+                partitioning,
+                hasSharedTablets);
     }
 
     public int getColumnIndex(int columnId) {

@@ -3,6 +3,7 @@ package io.cinder.load.transform;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputOptions;
 import io.cinder.format.InputPlan;
@@ -11,6 +12,8 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.statement.PartitionNames;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 
@@ -24,13 +27,15 @@ public final class RowMapping {
 
     private RowMapping(InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
         schema = table.schema();
-        var binder = new ExpressionBinder(
-                Objects.requireNonNullElse(options.timeZone(), table.getTimeZone()),
-                currentTime,
-                ExpressionBinder.Mode.EXACT);
-        var planner = new TransformPlanner(options, schema, extraColumns, binder);
+        ZoneId zone = Objects.requireNonNullElse(options.timeZone(), table.getTimeZone());
+        LocalDateTime localTime = LocalDateTime.ofInstant(currentTime, zone);
+        var planner = new TransformPlanner(
+                options,
+                schema.mapColumns(column -> CurrentTimeDefault.bindColumn(column, localTime)),
+                extraColumns,
+                new ExpressionBinder(zone, currentTime, ExpressionBinder.Mode.EXACT));
         transformPlan = planner.createPlan();
-        readsCurrentTime = planner.mentionsCurrentTime();
+        readsCurrentTime = planner.mentionsCurrentTime() || CurrentTimeDefault.isUsedBy(schema);
         inputPlan = InputPlan.create(
                 options,
                 listFieldNames(options, schema, extraColumns),
@@ -46,7 +51,7 @@ public final class RowMapping {
     ///
     /// @param extraColumns values that the source supplies besides the fields; each fills the table column of its
     ///     name
-    /// @param currentTime the value of `NOW()`
+    /// @param currentTime the value of `NOW()` and of `DEFAULT CURRENT_TIMESTAMP`
     public static RowMapping create(
             InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
         return new RowMapping(options, table, extraColumns, currentTime);

@@ -31,9 +31,7 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
     public StatementResult executeStatement(DdlStatement statement, StatementContext context) {
         context.callCoordinator(createCommand(statement, UUID.randomUUID(), context));
         return statement instanceof DdlStatement.CreateTable create
-                        && !create.ignoredHints().isEmpty()
-                ? new StatementResult.Done(
-                        0, "Warning: these have no effect: " + String.join(", ", create.ignoredHints()))
+                ? IgnoredHints.reportHints(create.ignoredHints(), context)
                 : StatementResult.DONE;
     }
 

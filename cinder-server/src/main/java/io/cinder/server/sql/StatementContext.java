@@ -1,5 +1,6 @@
 package io.cinder.server.sql;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class StatementContext {
     /// Outlasts an election, and reports a lost quorum well before the statement timeout.
     private static final Duration MAX_COORDINATOR_TIMEOUT = Duration.ofSeconds(30);
+
+    /// A session keeps its warnings outside any budget.
+    private static final int MAX_WARNING_LENGTH = 1024;
 
     private final NodeContext node;
     private final Session session;
@@ -95,7 +99,7 @@ public final class StatementContext {
 
     /// Reports something that the statement ignored or omitted. Call it before the statement returns its result.
     public void addWarning(String message) {
-        warnings.add(message);
+        warnings.add(Ascii.truncate(message, MAX_WARNING_LENGTH, "..."));
     }
 
     List<String> getWarnings() {

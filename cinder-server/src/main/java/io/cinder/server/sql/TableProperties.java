@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.schema.Column;
+import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.OptionReader;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -56,6 +56,9 @@ final class TableProperties {
         }
         checkDistribution(statement.schema(), properties, featureLevel);
         checkFlags(properties);
+        if (CurrentTimeDefault.isUsedBy(statement.schema())) {
+            FeatureLevel.checkEnabled(featureLevel, FeatureLevel.LEVEL_2, "DEFAULT CURRENT_TIMESTAMP");
+        }
         properties.putAll(statement.comments());
         TableSchema schema = normalizeDefaults(statement.schema(), parseTimeZone(properties));
         return new TableDefinition(statement.table().name(), schema, replicaCount, properties);
@@ -108,16 +111,8 @@ final class TableProperties {
     }
 
     private static TableSchema normalizeDefaults(TableSchema schema, ZoneId zone) {
-        List<Column> columns = schema.columns().stream()
-                .map(column -> ColumnDefaults.normalizeColumn(column, zone))
-                .toList();
-        return new TableSchema(
-                schema.version(),
-                columns,
-                schema.sortColumnIds(),
-                schema.hashColumnIds(),
-                schema.bucketCount(),
-                schema.partitioning());
+        return schema.mapColumns(
+                column -> CurrentTimeDefault.isUsedBy(column) ? column : ColumnDefaults.normalizeColumn(column, zone));
     }
 
     private static int removeReplicaCount(Map<String, String> properties) {

@@ -3,6 +3,7 @@ package io.cinder.sql.statement;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ public final class ColumnParser {
 
     private ColumnParser() {}
 
-    /// Parses `name type [[NOT] NULL] [DEFAULT constant]`, with the attributes in either order. The default is returned
+    /// Parses `name type [[NOT] NULL] [DEFAULT value]`, with the attributes in either order. The default is returned
     /// as written; the caller validates it, because its meaning depends on the table's time zone.
     public static Column parseColumn(TokenCursor tokens, int columnId) {
         String name = tokens.parseIdentifier();
@@ -38,8 +39,7 @@ public final class ColumnParser {
         boolean defaultsToNull = tokens.accept("DEFAULT NULL");
         String defaultValue = null;
         if (!defaultsToNull && tokens.accept("DEFAULT")) {
-            tokens.refuse("a DEFAULT must be a constant", "CURRENT_TIMESTAMP", "CURRENT_DATE", "NOW");
-            defaultValue = tokens.parseConstant();
+            defaultValue = parseDefault(tokens, type);
         }
         notNull |= parseNotNull(tokens);
         if (notNull && defaultsToNull) {
@@ -47,6 +47,22 @@ public final class ColumnParser {
                     ErrorCode.INVALID_ARGUMENT, "Column '%s' is NOT NULL but has DEFAULT NULL".formatted(name));
         }
         return new Column(columnId, name, type, !notNull, defaultValue);
+    }
+
+    private static String parseDefault(TokenCursor tokens, DataType type) {
+        if (type.kind() != TypeKind.DATE && type.kind() != TypeKind.DATETIME) {
+            tokens.refuse(
+                    "as a DEFAULT, it needs a DATE or DATETIME column", "CURRENT_TIMESTAMP", "CURRENT_DATE", "NOW");
+        }
+        if (tokens.accept("CURRENT_DATE")) {
+            tokens.accept("( )");
+            return CurrentTimeDefault.DATE;
+        }
+        if (tokens.accept("CURRENT_TIMESTAMP", "NOW")) {
+            int digitCount = tokens.accept("( )") ? 0 : parseParameter(tokens, 0);
+            return CurrentTimeDefault.TIMESTAMP + (digitCount == 0 ? "" : "(" + digitCount + ")");
+        }
+        return tokens.parseConstant();
     }
 
     private static boolean parseNotNull(TokenCursor tokens) {

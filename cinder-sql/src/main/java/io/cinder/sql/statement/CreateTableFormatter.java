@@ -1,6 +1,7 @@
 package io.cinder.sql.statement;
 
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
@@ -57,7 +58,12 @@ public final class CreateTableFormatter {
         return SqlText.quoteIdentifier(column.name()) + " "
                 + column.type().toString().toLowerCase(Locale.ROOT)
                 + (column.nullable() ? "" : " NOT NULL")
-                + (defaultValue == null ? "" : " DEFAULT " + SqlText.quoteString(defaultValue))
+                + (defaultValue == null
+                        ? ""
+                        : " DEFAULT "
+                                + (CurrentTimeDefault.isUsedBy(column)
+                                        ? defaultValue
+                                        : SqlText.quoteString(defaultValue)))
                 + (comment == null ? "" : " COMMENT " + SqlText.quoteString(comment));
     }
 

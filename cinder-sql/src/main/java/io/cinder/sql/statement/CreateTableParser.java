@@ -3,20 +3,16 @@ package io.cinder.sql.statement;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
-import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
-import io.cinder.core.schema.TypeKind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Parses what follows the table name in `CREATE TABLE`, in the spellings of Doris and StarRocks.
@@ -36,7 +32,7 @@ final class CreateTableParser {
     private List<Integer> orderColumnIds = List.of();
     private @Nullable List<Integer> hashColumnIds;
     private int bucketCount = DEFAULT_BUCKET_COUNT;
-    private @Nullable Partitioning partitioning;
+    private @Nullable PartitionClause partitionClause;
     private final Map<String, String> properties = new TreeMap<>();
 
     CreateTableParser(TokenCursor tokens) {
@@ -54,6 +50,7 @@ final class CreateTableParser {
         while (!tokens.isAtEnd()) {
             parseClause();
         }
+        Partitioning partitioning = partitionClause == null ? null : resolvePartitioning(partitionClause);
         List<Integer> sortColumnIds = orderColumnIds.isEmpty() ? keyColumnIds : orderColumnIds;
         var schema = new TableSchema(
                 1,
@@ -67,7 +64,8 @@ final class CreateTableParser {
 
     private String parseColumnOrIndex() {
         if (tokens.accept("INDEX")) {
-            String name = StorageHints.skipIndex(tokens);
+            String name = tokens.parseIdentifier();
+            StorageHints.skipIndexDefinition(tokens);
             ignoredHints.add("INDEX " + name);
             return name;
         }
@@ -91,7 +89,7 @@ final class CreateTableParser {
     private void parseClause() {
         refuseQuery();
         tokens.refuse("use DUPLICATE KEY, which keeps every row", "UNIQUE KEY", "AGGREGATE KEY", "PRIMARY KEY");
-        tokens.refuse("tables have no rollups", "ROLLUP");
+
         if (acceptClause("ENGINE")) {
             tokens.accept("=");
             tokens.expect("OLAP");
@@ -103,9 +101,11 @@ final class CreateTableParser {
             tokens.accept("=");
             comments.put(TableComments.TABLE_KEY, tokens.parseString());
         } else if (acceptClause("PARTITION BY", "AUTO PARTITION BY")) {
-            parsePartitioning();
+            partitionClause = new PartitionClause(tokens, name -> getColumn(name, "PARTITION BY"));
         } else if (acceptClause("DISTRIBUTED BY")) {
             parseDistribution();
+        } else if (acceptClause("ROLLUP")) {
+            ignoredHints.addAll(tokens.parseParenthesizedList(() -> "ROLLUP " + StorageHints.skipRollup(tokens)));
         } else if (acceptClause("PROPERTIES")) {
             tokens.parseProperties().forEach(this::addProperty);
         } else {
@@ -134,41 +134,16 @@ final class CreateTableParser {
         return found;
     }
 
-    private void parsePartitioning() {
-        boolean parenthesized = tokens.accept("RANGE ( date_trunc", "( date_trunc");
-        if (!parenthesized && !tokens.accept("date_trunc")) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED,
-                    "PARTITION BY RANGE, LIST and column values are not supported: "
-                            + "use PARTITION BY date_trunc('day', column), which creates partitions as rows arrive");
+    private Partitioning resolvePartitioning(PartitionClause clause) {
+        var dynamic = new DynamicPartitions(properties);
+        Partitioning partitioning = clause.resolvePartitioning(dynamic.getUnit());
+        bucketCount = dynamic.takeBucketCount(bucketCount);
+        dynamic.translateProperties(partitioning.unit());
+        if (clause.hasRanges()) {
+            ignoredHints.add("the names and bounds of partitions (rows create one partition per %s)"
+                    .formatted(partitioning.unit()));
         }
-        partitioning = parseDateTruncArguments();
-        if (parenthesized) {
-            tokens.expect(")");
-        }
-        tokens.accept("( )");
-    }
-
-    /// StarRocks writes the unit first, and Doris the column.
-    private Partitioning parseDateTruncArguments() {
-        tokens.expect("(");
-        boolean unitFirst = tokens.peekToken().kind() == Token.Kind.STRING;
-        String first = tokens.parseIdentifierOrString();
-        tokens.expect(",");
-        String second = unitFirst ? tokens.parseIdentifier() : tokens.parseString();
-        tokens.expect(")");
-        Column column = getColumn(unitFirst ? second : first, "PARTITION BY");
-        if (column.type().kind() != TypeKind.DATE && column.type().kind() != TypeKind.DATETIME) {
-            throw createInvalidError("Partition column '%s' must be DATE or DATETIME, but is %s"
-                    .formatted(column.name(), column.type()));
-        }
-        String unitName = unitFirst ? first : second;
-        PartitionUnit unit = Stream.of(PartitionUnit.values())
-                .filter(candidate -> candidate.name().equalsIgnoreCase(unitName))
-                .findFirst()
-                .orElseThrow(() -> createInvalidError("Unknown date_trunc unit '%s': expected one of %s"
-                        .formatted(unitName, Arrays.toString(PartitionUnit.values()))));
-        return new Partitioning(column.id(), unit);
+        return partitioning;
     }
 
     private void parseDistribution() {

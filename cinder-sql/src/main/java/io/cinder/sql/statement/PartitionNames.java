@@ -10,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +39,23 @@ public final class PartitionNames {
         if (name.equalsIgnoreCase(DEFAULT_NAME)) {
             return Partitioning.DEFAULT_PARTITION_KEY;
         }
+        return Optional.ofNullable(partitioning)
+                .flatMap(known -> findPeriodStart(known.unit(), name))
+                .map(Values::encodeDateTime)
+                .orElseThrow(() -> createError(partitioning, name));
+    }
+
+    static Optional<LocalDateTime> findPeriodStart(PartitionUnit unit, String name) {
         int digitCount = name.length() - 1;
         // A shorter name is refused: on a daily table, p202701 would otherwise mean only the first of January.
-        if (partitioning == null
-                || !NAME.matcher(name).matches()
-                || (digitCount != getDigitCount(partitioning.unit()) && digitCount != EARLIEST_DIGITS.length())) {
-            throw createError(partitioning, name);
+        if (!NAME.matcher(name).matches()
+                || (digitCount != getDigitCount(unit) && digitCount != EARLIEST_DIGITS.length())) {
+            return Optional.empty();
         }
         try {
-            return Values.encodeDateTime(
-                    LocalDateTime.parse(name.substring(1) + EARLIEST_DIGITS.substring(digitCount), FORMAT));
+            return Optional.of(LocalDateTime.parse(name.substring(1) + EARLIEST_DIGITS.substring(digitCount), FORMAT));
         } catch (DateTimeException _) {
-            throw createError(partitioning, name);
+            return Optional.empty();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.cinder.sql.statement;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /// The parts of a Doris or StarRocks table definition that only tune those systems, and change no result.
@@ -12,10 +14,20 @@ final class StorageHints {
             "compaction_policy",
             "compression",
             "disable_auto_compaction",
+            "dynamic_partition.create_history_partition",
+            "dynamic_partition.end",
+            "dynamic_partition.history_partition_num",
+            "dynamic_partition.hot_partition_num",
+            "dynamic_partition.prefix",
+            "dynamic_partition.storage_medium",
+            "enable_async_write_back",
+            "enable_duplicate_without_keys_by_default",
+            "enable_mow_light_delete",
             "enable_persistent_index",
             "enable_single_replica_compaction",
             "estimate_partition_size",
             "fast_schema_evolution",
+            "file_cache_ttl_seconds",
             "group_commit_data_bytes",
             "group_commit_interval_ms",
             "in_memory",
@@ -23,21 +35,56 @@ final class StorageHints {
             "is_being_synced",
             "light_schema_change",
             "replicated_storage",
+            "row_store_columns",
+            "row_store_page_size",
+            "skip_write_index_on_load",
             "storage_cooldown_time",
+            "storage_cooldown_ttl",
             "storage_format",
-            "storage_medium");
+            "storage_medium",
+            "storage_page_size",
+            "store_row_column");
+
+    private static final List<String> PROPERTY_PREFIXES = List.of("binlog.", "datacache.", "time_series_compaction_");
+
+    /// Properties whose other values ask for behavior that Cinder lacks.
+    private static final Map<String, String> NEUTRAL_VALUES = Map.of(
+            "binlog.enable", "false",
+            "dynamic_partition.reserved_history_periods", "NULL",
+            "dynamic_partition.start_day_of_month", "1",
+            "dynamic_partition.start_day_of_week", "1",
+            "dynamic_partition.storage_policy", "",
+            "min_load_replica_num", "-1",
+            "partition_live_number", "-1",
+            "write_quorum", "MAJORITY");
 
     private StorageHints() {}
 
     static boolean isHint(String key, String value) {
-        // -1 asks for a majority, which Cinder always requires.
-        return PROPERTY_KEYS.contains(key) || (key.equals("min_load_replica_num") && value.equals("-1"));
+        return NEUTRAL_VALUES.containsKey(key)
+                ? value.equalsIgnoreCase(NEUTRAL_VALUES.get(key))
+                : PROPERTY_KEYS.contains(key) || PROPERTY_PREFIXES.stream().anyMatch(key::startsWith);
     }
 
-    /// Parses what follows `INDEX`: `name (columns) [USING type] [[PROPERTIES] (...)] [COMMENT text]`. Returns the
-    /// name.
-    static String skipIndex(TokenCursor tokens) {
+    /// Parses an element of `ROLLUP`: `name (columns) [DUPLICATE KEY (columns)] [FROM name] [PROPERTIES (...)]`.
+    /// Returns
+    /// the name. In a DUPLICATE KEY table, a rollup is only a copy in another sort order.
+    static String skipRollup(TokenCursor tokens) {
         String name = tokens.parseIdentifier();
+        do {
+            tokens.parseParenthesizedList(tokens::parseIdentifier);
+        } while (tokens.accept("DUPLICATE KEY"));
+        if (tokens.accept("FROM")) {
+            tokens.parseIdentifier();
+        }
+        if (tokens.accept("PROPERTIES")) {
+            tokens.parseProperties();
+        }
+        return name;
+    }
+
+    /// Parses `(columns) [USING type] [[PROPERTIES] (...)] [COMMENT text]`.
+    static void skipIndexDefinition(TokenCursor tokens) {
         tokens.parseParenthesizedList(tokens::parseIdentifier);
         if (tokens.accept("USING")) {
             tokens.parseIdentifier();
@@ -48,6 +95,5 @@ final class StorageHints {
         if (tokens.accept("COMMENT")) {
             tokens.parseString();
         }
-        return name;
     }
 }

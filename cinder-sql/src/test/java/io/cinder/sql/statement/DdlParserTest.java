@@ -75,7 +75,7 @@ class DdlParserTest {
             (a INT UNSIGNED)                               | UNSIGNED is not supported
             (a LARGEINT)                                   | use DECIMAL(38,0)
             (a DECIMAL(39,2))                              | from 1 to 38
-            (a DATETIME DEFAULT CURRENT_TIMESTAMP)         | CURRENT_TIMESTAMP is not supported
+            (a BIGINT DEFAULT CURRENT_TIMESTAMP)           | needs a DATE or DATETIME column
             (a INT NOT NULL DEFAULT NULL)                  | NOT NULL but has DEFAULT NULL
             (a INT, A INT)                                 | Column 'A' is defined twice
             (a INT) DUPLICATE KEY (b)                      | Unknown column 'b' in DUPLICATE KEY

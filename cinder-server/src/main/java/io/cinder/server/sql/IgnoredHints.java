@@ -1,0 +1,24 @@
+package io.cinder.server.sql;
+
+import io.cinder.sql.statement.IndexStatement;
+import java.util.List;
+/// Reports the parts of a definition that Cinder accepts although they have no effect.
+
+public final class IgnoredHints {
+    private IgnoredHints() {}
+
+    public static StatementResult executeStatement(IndexStatement statement, StatementContext context) {
+        context.readTable(statement.table());
+        return reportHints(List.of("INDEX " + statement.indexName()), context);
+    }
+
+    /// Command-line clients print the result's message, whereas drivers read the warning.
+    static StatementResult reportHints(List<String> hints, StatementContext context) {
+        if (hints.isEmpty()) {
+            return StatementResult.DONE;
+        }
+        String warning = "These have no effect: " + String.join(", ", hints);
+        context.addWarning(warning);
+        return new StatementResult.Done(0, "Warning: " + warning);
+    }
+}
