@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.security.Authenticator;
+import io.cinder.server.security.PasswordHash;
 import io.cinder.server.sql.SessionVariables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -12,7 +13,7 @@ import java.security.SecureRandom;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/// The connection phase: the greeting, the switch to TLS, and `mysql_native_password` authentication.
+/// The connection phase: the greeting, the switch to TLS, and authentication by challenge and response.
 final class MysqlHandshake {
     private static final int CLIENT_LONG_PASSWORD = 1;
     private static final int CLIENT_LONG_FLAG = 1 << 2;
@@ -31,7 +32,10 @@ final class MysqlHandshake {
             | CLIENT_PLUGIN_AUTH;
 
     private static final int PROTOCOL_VERSION = 10;
-    private static final String PLUGIN_NAME = "mysql_native_password";
+    private static final String NATIVE_PLUGIN = "mysql_native_password";
+    private static final String SHA2_PLUGIN = "caching_sha2_password";
+    private static final int AUTH_MORE_DATA_HEADER = 0x01;
+    private static final int FAST_AUTH_SUCCESS = 0x03;
     private static final int AUTH_SWITCH_HEADER = 0xFE;
     private static final int CHALLENGE_BYTES = 20;
     private static final int FIRST_CHALLENGE_BYTES = 8;
@@ -69,16 +73,33 @@ final class MysqlHandshake {
         byte[] proof = Payload.readPrefixedBytes(response);
         String databaseName =
                 (capabilities & CLIENT_CONNECT_WITH_DB) != 0 ? Payload.readTerminatedString(response) : "";
-        if ((capabilities & CLIENT_PLUGIN_AUTH) != 0
-                && !Payload.readTerminatedString(response).equals(PLUGIN_NAME)) {
-            proof = switchPlugin();
+        String clientPlugin =
+                (capabilities & CLIENT_PLUGIN_AUTH) != 0 ? Payload.readTerminatedString(response) : NATIVE_PLUGIN;
+        String plugin =
+                clientPlugin.equals(SHA2_PLUGIN) && supportsSha2(userName, authenticator) ? SHA2_PLUGIN : NATIVE_PLUGIN;
+        // A client that prefers another plugin than the greeting's sends no proof yet.
+        if (!clientPlugin.equals(NATIVE_PLUGIN)) {
+            proof = switchPlugin(plugin);
         }
-        return new Login(
-                authenticator
-                        .authenticateMysqlResponse(userName, challenge, proof, channel.getClientAddress())
-                        .join(),
-                databaseName,
-                collationId);
+        UserAccount account = authenticator
+                .authenticateMysqlResponse(userName, challenge, proof, channel.getClientAddress())
+                .join();
+        if (plugin.equals(SHA2_PLUGIN)) {
+            channel.startPacket().writeByte(AUTH_MORE_DATA_HEADER).writeByte(FAST_AUTH_SUCCESS);
+            channel.endPacket();
+        }
+        return new Login(account, databaseName, collationId);
+    }
+
+    /// With a stored verifier, every login takes the plugin's fast path, which needs neither TLS nor an RSA key. An
+    /// unknown
+    /// user gets the same exchange as a known one.
+    private static boolean supportsSha2(String userName, Authenticator authenticator) {
+        return authenticator
+                .getAccount(userName)
+                .thenApply(account -> PasswordHash.parse(account.passwordHash()).hasSha2Verifier())
+                .exceptionally(_ -> true)
+                .join();
     }
 
     private void writeGreeting(int sessionId) throws IOException {
@@ -96,7 +117,7 @@ final class MysqlHandshake {
                 .writeZero(10)
                 .writeBytes(challenge, FIRST_CHALLENGE_BYTES, CHALLENGE_BYTES - FIRST_CHALLENGE_BYTES)
                 .writeByte(0);
-        Payload.writeTerminatedString(payload, PLUGIN_NAME);
+        Payload.writeTerminatedString(payload, NATIVE_PLUGIN);
         channel.endPacket();
         channel.flush();
     }
@@ -117,9 +138,9 @@ final class MysqlHandshake {
         return channel.readPacket(MAX_PACKET_BYTES);
     }
 
-    private byte[] switchPlugin() throws IOException {
+    private byte[] switchPlugin(String plugin) throws IOException {
         ByteBuf request = channel.startPacket().writeByte(AUTH_SWITCH_HEADER);
-        Payload.writeTerminatedString(request, PLUGIN_NAME);
+        Payload.writeTerminatedString(request, plugin);
         request.writeBytes(challenge).writeByte(0);
         channel.endPacket();
         channel.flush();

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
@@ -16,10 +18,14 @@ import javax.crypto.spec.PBEKeySpec;
 
 /// The stored form of a password. Immutable.
 ///
-///     pbkdf2-sha256:iterationCount:salt:derivedKey:maskedVerifier    (binary fields in hexadecimal)
+///     pbkdf2-sha256:iterationCount:salt:derivedKey:maskedVerifier[:maskedSha2Verifier]    (binary fields in
+/// hexadecimal)
 ///
-/// `mysql_native_password` needs the verifier `SHA1(SHA1(password))`, which is fast to search. It is therefore masked
-/// with `HMAC(clusterSecret, salt)`, so that a stolen data directory exposes only the slow hash.
+/// `mysql_native_password` needs the verifier `SHA1(SHA1(password))`, and `caching_sha2_password` the same with
+/// SHA-256.
+/// Both are fast to search. They are therefore masked with an HMAC of the salt under the cluster secret, so that a
+/// stolen
+/// data directory exposes only the slow hash. Release 0.1.0 neither writes nor reads the last field.
 public final class PasswordHash {
     /// The OWASP recommendation for PBKDF2-HMAC-SHA256.
     private static final int ITERATION_COUNT = 600_000;
@@ -27,30 +33,39 @@ public final class PasswordHash {
     private static final int SALT_BYTES = 16;
     private static final int KEY_BITS = 256;
     private static final HexFormat HEX = HexFormat.of();
-    private static final Pattern FORMAT =
-            Pattern.compile("pbkdf2-sha256:([1-9]\\d{0,7}):(\\p{XDigit}{32}):(\\p{XDigit}{64}):(\\p{XDigit}{40})");
+    private static final Pattern FORMAT = Pattern.compile(
+            "pbkdf2-sha256:([1-9]\\d{0,7}):(\\p{XDigit}{32}):(\\p{XDigit}{64}):(\\p{XDigit}{40})(?::(\\p{XDigit}{64}))?");
+    private static final String MASK_PURPOSE = "mysql-verifier";
+    private static final String SHA2_MASK_PURPOSE = "mysql-sha2-verifier";
 
     private final int iterationCount;
     private final byte[] salt;
     private final byte[] derivedKey;
     private final byte[] maskedVerifier;
 
-    private PasswordHash(int iterationCount, byte[] salt, byte[] derivedKey, byte[] maskedVerifier) {
+    /// Empty if the hash has none.
+    private final byte[] maskedSha2Verifier;
+
+    private PasswordHash(
+            int iterationCount, byte[] salt, byte[] derivedKey, byte[] maskedVerifier, byte[] maskedSha2Verifier) {
         this.iterationCount = iterationCount;
         this.salt = salt;
         this.derivedKey = derivedKey;
         this.maskedVerifier = maskedVerifier;
+        this.maskedSha2Verifier = maskedSha2Verifier;
     }
 
     public static PasswordHash create(String password, String clusterSecret) {
         byte[] salt = new byte[SALT_BYTES];
         new SecureRandom().nextBytes(salt);
         byte[] verifier = computeSha1(computeSha1(password.getBytes(UTF_8)));
+        byte[] sha2Verifier = computeSha256(computeSha256(password.getBytes(UTF_8)));
         return new PasswordHash(
                 ITERATION_COUNT,
                 salt,
                 deriveKey(password, salt, ITERATION_COUNT),
-                applyMask(verifier, computeMask(clusterSecret, salt)));
+                applyMask(verifier, computeMask(clusterSecret, MASK_PURPOSE, salt)),
+                applyMask(sha2Verifier, computeMask(clusterSecret, SHA2_MASK_PURPOSE, salt)));
     }
 
     public static PasswordHash parse(String text) {
@@ -60,7 +75,19 @@ public final class PasswordHash {
                 Integer.parseInt(matcher.group(1)),
                 HEX.parseHex(matcher.group(2)),
                 HEX.parseHex(matcher.group(3)),
-                HEX.parseHex(matcher.group(4)));
+                HEX.parseHex(matcher.group(4)),
+                HEX.parseHex(Objects.requireNonNullElse(matcher.group(5), "")));
+    }
+
+    public boolean hasSha2Verifier() {
+        return maskedSha2Verifier.length > 0;
+    }
+
+    /// Returns the form that every process of a cluster at `featureLevel` can read.
+    public PasswordHash restrictToLevel(int featureLevel) {
+        return featureLevel >= FeatureLevel.LEVEL_2
+                ? this
+                : new PasswordHash(iterationCount, salt, derivedKey, maskedVerifier, new byte[0]);
     }
 
     /// Slow by design: never call it on an I/O thread.
@@ -71,16 +98,23 @@ public final class PasswordHash {
     /// Checks `password` against the MySQL verifier, in microseconds.
     boolean matchesVerifier(String password, String clusterSecret) {
         return MessageDigest.isEqual(
-                applyMask(maskedVerifier, computeMask(clusterSecret, salt)),
+                applyMask(maskedVerifier, computeMask(clusterSecret, MASK_PURPOSE, salt)),
                 computeSha1(computeSha1(password.getBytes(UTF_8))));
     }
 
-    /// Checks a `mysql_native_password` response, which is `SHA1(password) XOR SHA1(challenge + verifier)`.
+    /// Checks a `mysql_native_password` response, which is `SHA1(password) XOR SHA1(challenge + verifier)`, or the
+    /// longer
+    /// one of `caching_sha2_password`, which is `SHA256(password) XOR SHA256(verifier + challenge)`.
     boolean matchesMysqlResponse(byte[] challenge, byte[] response, String clusterSecret) {
+        if (hasSha2Verifier() && response.length == maskedSha2Verifier.length) {
+            byte[] verifier = applyMask(maskedSha2Verifier, computeMask(clusterSecret, SHA2_MASK_PURPOSE, salt));
+            return MessageDigest.isEqual(
+                    verifier, computeSha256(applyMask(response, computeSha256(verifier, challenge))));
+        }
         if (response.length != maskedVerifier.length) {
             return false;
         }
-        byte[] verifier = applyMask(maskedVerifier, computeMask(clusterSecret, salt));
+        byte[] verifier = applyMask(maskedVerifier, computeMask(clusterSecret, MASK_PURPOSE, salt));
         byte[] passwordDigest = applyMask(response, computeSha1(challenge, verifier));
         return MessageDigest.isEqual(verifier, computeSha1(passwordDigest));
     }
@@ -88,8 +122,12 @@ public final class PasswordHash {
     @Override
     public String toString() {
         return "pbkdf2-sha256:%s:%s:%s:%s"
-                .formatted(
-                        iterationCount, HEX.formatHex(salt), HEX.formatHex(derivedKey), HEX.formatHex(maskedVerifier));
+                        .formatted(
+                                iterationCount,
+                                HEX.formatHex(salt),
+                                HEX.formatHex(derivedKey),
+                                HEX.formatHex(maskedVerifier))
+                + (hasSha2Verifier() ? ":" + HEX.formatHex(maskedSha2Verifier) : "");
     }
 
     private static byte[] deriveKey(String password, byte[] salt, int iterationCount) {
@@ -102,10 +140,10 @@ public final class PasswordHash {
         }
     }
 
-    private static byte[] computeMask(String clusterSecret, byte[] salt) {
+    private static byte[] computeMask(String clusterSecret, String purpose, byte[] salt) {
         return Hashing.hmacSha256(clusterSecret.getBytes(UTF_8))
                 .newHasher()
-                .putString("mysql-verifier", UTF_8)
+                .putString(purpose, UTF_8)
                 .putBytes(salt)
                 .hash()
                 .asBytes();
@@ -117,6 +155,10 @@ public final class PasswordHash {
             result[index] = (byte) (value[index] ^ mask[index]);
         }
         return result;
+    }
+
+    private static byte[] computeSha256(byte[]... parts) {
+        return Hashing.sha256().hashBytes(Bytes.concat(parts)).asBytes();
     }
 
     @SuppressWarnings("deprecation") // The MySQL protocol prescribes SHA-1.

@@ -15,6 +15,7 @@ import io.cinder.protocol.user.ReadUsers;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.CachingAccountDirectory;
+import io.cinder.server.security.PasswordHash;
 import io.cinder.sql.statement.SqlText;
 import io.cinder.sql.statement.UserStatement;
 import java.util.ArrayList;
@@ -53,17 +54,14 @@ public final class UserExecutor implements StatementExecutor<UserStatement> {
                         userName,
                         context,
                         new CreateUser(
-                                requestId,
-                                userName,
-                                authenticator.hashPassword(create.password()),
-                                create.ifNotExists()));
+                                requestId, userName, hashPassword(create.password(), context), create.ifNotExists()));
             case UserStatement.Drop drop ->
                 changeAccount(userName, context, new DropUser(requestId, userName, drop.ifExists()));
             case UserStatement.SetPassword set ->
                 changeAccount(
                         userName,
                         context,
-                        new ChangePassword(requestId, userName, authenticator.hashPassword(set.password())));
+                        new ChangePassword(requestId, userName, hashPassword(set.password(), context)));
             case UserStatement.ChangeGrants change ->
                 changeAccount(
                         userName,
@@ -81,6 +79,12 @@ public final class UserExecutor implements StatementExecutor<UserStatement> {
                                         .collect(Collectors.joining(", ")))
                         .createResult(readAccounts(context));
         };
+    }
+
+    private String hashPassword(String password, StatementContext context) {
+        return PasswordHash.parse(authenticator.hashPassword(password))
+                .restrictToLevel(context.readCatalog().featureLevel())
+                .toString();
     }
 
     private static StatementResult changeAccount(String userName, StatementContext context, DdlCommand command) {

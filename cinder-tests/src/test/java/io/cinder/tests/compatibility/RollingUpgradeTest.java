@@ -57,6 +57,11 @@ class RollingUpgradeTest {
     RollingUpgradeTest() throws IOException {
         cluster = TestCluster.create(options -> options.nodeCount = ClusterArchive.NODE_COUNT);
         localCluster = cluster.getLocalCluster();
+        // The root password hash of the previous release has no SHA-2 verifier.
+        for (LocalProcess process : localCluster.getProcesses()) {
+            Path configFile = process.getConfigFile();
+            Files.writeString(configFile, Files.readString(configFile).replaceFirst("(?m)\\\\?:\\p{XDigit}{64}$", ""));
+        }
     }
 
     @Test

@@ -184,6 +184,20 @@ class MysqlClientsTest {
     }
 
     @Test
+    void logsInWithoutTheNativePasswordPlugin() throws SQLException {
+        String target = database
+                + "?defaultAuthenticationPlugin=caching_sha2_password&disabledAuthenticationPlugins=mysql_native_password";
+
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, target)) {
+            assertThat(queryColumn(connection, "SELECT USER()")).containsExactly("root@%");
+        }
+        for (String user : List.of("root", "unknown")) {
+            assertThatThrownBy(() -> JdbcDriver.MYSQL.connect(cluster, target, user, "wrong"))
+                    .hasFieldOrPropertyWithValue("errorCode", 1045);
+        }
+    }
+
+    @Test
     void cursorReturnsAllRowsWhileOtherStatementsRun() throws SQLException {
         try (Connection connection = JdbcDriver.MYSQL_CURSOR.connect(cluster, database);
                 Statement statement = connection.createStatement()) {
