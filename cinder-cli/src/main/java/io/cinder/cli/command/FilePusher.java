@@ -1,5 +1,6 @@
 package io.cinder.cli.command;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import io.cinder.client.CinderClient;
 import io.cinder.client.Push;
@@ -18,11 +19,12 @@ import java.util.concurrent.locks.Lock;
 
 /// Pushes files into one table, and refuses a file that repeats the rows of a loaded one. Thread-safe.
 ///
-/// All state is in the cluster's labels. A file commits three, in this order, and may be interrupted after any:
+/// All state is in the cluster's labels. A file commits up to four, in this order, and may be interrupted after any:
 ///
 /// 1. Its source label, without rows. It distinguishes a rerun from a copy at another path.
 /// 2. The label of its longest prefix, with the rows. A copy or an extension of the file has that prefix too.
 /// 3. Its path label, without rows. It reveals a later edit of the file.
+/// 4. The label of its last lines, without rows. It reveals an edited copy at another path.
 final class FilePusher {
     private static final int LOCK_COUNT = 1_024;
 
@@ -31,8 +33,8 @@ final class FilePusher {
     private final String table;
     private final boolean allowsReplacedFiles;
 
-    /// Files that can repeat each other have the same first line, and must not pass their checks concurrently.
-    private final Striped<Lock> locksByFirstLine = Striped.lock(LOCK_COUNT);
+    /// Files that can repeat each other have the same first or last lines, and must not pass their checks concurrently.
+    private final Striped<Lock> locksByLabel = Striped.lock(LOCK_COUNT);
 
     /// The cluster has only the longest prefix of a file, which does not reveal a shorter copy.
     private final Set<String> pushedPrefixLabels = ConcurrentHashMap.newKeySet();
@@ -55,34 +57,46 @@ final class FilePusher {
             commitLabel(file.derivePathLabel(table));
             return pushWithLabel(path, options, legacyLabel);
         }
-        List<String> prefixLabels = file.derivePrefixLabels(table, InputOptions.parse(options, InputDialect.NATIVE));
+        LineHasher.Hashes hashes = LineHasher.hashFile(path, InputOptions.parse(options, InputDialect.NATIVE));
+        List<String> prefixLabels = LoadFile.derivePrefixLabels(table, hashes);
+        List<String> suffixLabels = LoadFile.deriveSuffixLabels(table, hashes);
         if (prefixLabels.isEmpty()) {
             // A file without data lines repeats no other, and rows may be appended to it.
             return pushWithLabel(path, options, file.deriveSourceLabel(table, legacyLabel));
         }
-        Lock lock = locksByFirstLine.get(prefixLabels.getFirst());
-        lock.lock();
+        Iterable<Lock> locks =
+                locksByLabel.bulkGet(Iterables.concat(prefixLabels.subList(0, 1), Iterables.limit(suffixLabels, 1)));
+        locks.forEach(Lock::lock);
         try {
             String sourceLabel = file.deriveSourceLabel(table, prefixLabels.getLast());
             if (!isCommitted(sourceLabel) || !isCommitted(prefixLabels.getLast())) {
-                checkFileIsNew(file, prefixLabels);
+                checkFileIsNew(file, prefixLabels, suffixLabels);
                 commitLabel(sourceLabel);
             }
             PushResult result = pushWithLabel(path, options, prefixLabels.getLast());
             pushedPrefixLabels.addAll(prefixLabels);
             commitLabel(file.derivePathLabel(table));
+            if (hashes.mainSuffixIndex() >= 0) {
+                commitLabel(suffixLabels.get(hashes.mainSuffixIndex()));
+            }
             return result;
         } finally {
-            lock.unlock();
+            locks.forEach(Lock::unlock);
         }
     }
 
-    private void checkFileIsNew(LoadFile file, List<String> prefixLabels) throws IOException {
+    private void checkFileIsNew(LoadFile file, List<String> prefixLabels, List<String> suffixLabels)
+            throws IOException {
         if (pushedPrefixLabels.contains(prefixLabels.getLast())
                 || prefixLabels.stream().anyMatch(this::isCommitted)) {
             throw new CinderException(
                     ErrorCode.LABEL_CONFLICT,
                     "It starts with the rows of a loaded file, as after a copy, a rename or an append; load only its new rows, or use --label to load all of them");
+        }
+        if (suffixLabels.stream().anyMatch(this::isCommitted)) {
+            throw new CinderException(
+                    ErrorCode.LABEL_CONFLICT,
+                    "It ends with the rows of a loaded file, as after an edit; load only its new rows, or use --label to load all of them");
         }
         if (!allowsReplacedFiles && isCommitted(file.derivePathLabel(table))) {
             throw new CinderException(

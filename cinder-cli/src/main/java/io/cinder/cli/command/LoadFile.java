@@ -6,7 +6,6 @@ import com.google.common.hash.Funnels;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.cinder.format.InputOptions;
 import io.cinder.load.file.FileOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,11 +31,19 @@ record LoadFile(Path path) {
                 readableName.substring(0, Math.min(readableName.length(), LABEL_NAME_CHARACTERS)), hasher.hash());
     }
 
-    /// Returns a label for each hash of [PrefixHasher], shortest prefix first.
-    List<String> derivePrefixLabels(String table, InputOptions options) throws IOException {
-        return PrefixHasher.hashPrefixes(path, options).stream()
-                .map(hash -> formatLabel(
-                        "file:rows", createHasher(table, hash.toString()).hash()))
+    /// Returns a label for each prefix, shortest first.
+    static List<String> derivePrefixLabels(String table, LineHasher.Hashes hashes) {
+        return deriveLabels("file:rows", table, hashes.prefixes());
+    }
+
+    static List<String> deriveSuffixLabels(String table, LineHasher.Hashes hashes) {
+        return deriveLabels("file:end", table, hashes.suffixes());
+    }
+
+    private static List<String> deriveLabels(String kind, String table, List<HashCode> hashes) {
+        return hashes.stream()
+                .map(hash ->
+                        formatLabel(kind, createHasher(table, hash.toString()).hash()))
                 .toList();
     }
 

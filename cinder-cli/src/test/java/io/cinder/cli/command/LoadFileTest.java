@@ -28,22 +28,22 @@ class LoadFileTest {
     void appendKeepsPrefixLabelsAndHeaderHasNone(String delimiter, @TempDir Path directory) throws IOException {
         InputOptions options = InputOptions.parse(Map.of("format", "csv_with_names"), InputDialect.NATIVE);
         var file = new LoadFile(Files.writeString(directory.resolve("a.csv"), "id"));
-        assertThat(file.derivePrefixLabels("sales", options)).isEmpty();
+        assertThat(derivePrefixLabels(file, options)).isEmpty();
 
         String rows = (delimiter + "12345678").repeat(1 << 16);
         Files.writeString(file.path(), rows, StandardOpenOption.APPEND);
-        List<String> labels = file.derivePrefixLabels("sales", options);
+        List<String> labels = derivePrefixLabels(file, options);
         Files.writeString(file.path(), rows + delimiter, StandardOpenOption.APPEND);
 
         assertThat(labels).hasSize(17).doesNotHaveDuplicates();
-        assertThat(file.derivePrefixLabels("sales", options)).hasSize(18).containsSequence(labels);
+        assertThat(derivePrefixLabels(file, options)).hasSize(18).containsSequence(labels);
     }
 
     /// The expected hash is the start of the SHA-256 of `sales/H/`, where H is the output of `printf 1,a | sha256sum`.
     @Test
     void prefixLabelIsStableAcrossReleases(@TempDir Path directory) throws IOException {
         var file = new LoadFile(Files.writeString(directory.resolve("a.csv"), "1,a\n"));
-        assertThat(file.derivePrefixLabels("sales", InputOptions.parse(Map.of(), InputDialect.NATIVE)))
+        assertThat(derivePrefixLabels(file, InputOptions.parse(Map.of(), InputDialect.NATIVE)))
                 .containsExactly("file:rows-6dca7a50725d8d0f8441b9b868ec4c9f43e46162");
     }
 
@@ -51,5 +51,9 @@ class LoadFileTest {
     void labelIgnoresTheLetterCaseOfTheTable(@TempDir Path directory) throws IOException {
         var file = new LoadFile(Files.writeString(directory.resolve("a.csv"), "1\n"));
         assertThat(file.deriveLabel("Sales")).isEqualTo(file.deriveLabel("sales"));
+    }
+
+    private static List<String> derivePrefixLabels(LoadFile file, InputOptions options) throws IOException {
+        return LoadFile.derivePrefixLabels("sales", LineHasher.hashFile(file.path(), options));
     }
 }

@@ -65,6 +65,20 @@ class LoadAndSqlCommandTest {
     }
 
     @Test
+    void refusesFileThatWasMovedAndEditedInItsFirstRows() throws IOException {
+        loadFiles(writeFile("items.csv", "1,a\n2,b\n3,c\n"));
+
+        CommandOutput output = loadFiles(
+                writeFile("changed.csv", "1,edited\r\n2,b\r\n3,c"),
+                writeFile("shortened.csv", "2,b\n3,c\n"),
+                writeFile("prepended.csv", "0,new\n1,a\n2,b\n3,c\n"),
+                writeFile("unrelated.csv", "4,d\n5,e\n3,c\n"));
+
+        assertThat(output.text()).contains("1 loaded, 0 skipped, 3 failed", "ends with the rows of a loaded file");
+        assertThat(queryItems()).containsExactly("1|a", "2|b", "3|c", "3|c", "4|d", "5|e");
+    }
+
+    @Test
     void failsSecondFileWithEqualRowsButNotSecondEmptyFile() throws IOException {
         Files.createDirectory(directory.resolve("other"));
         CommandOutput output = loadFiles(

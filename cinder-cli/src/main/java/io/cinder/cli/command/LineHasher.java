@@ -14,15 +14,37 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /// Hashes a decompressed file up to the end of its data lines 1, 2, 4, 8 and so on. Appending lines only appends
 /// hashes, and the last hash covers more than half of the lines. Parquet has no lines, and gets one hash.
-final class PrefixHasher {
+///
+/// It also hashes the last 2, 4, 8 and so on of the lines, which an edit of the first lines leaves unchanged.
+final class LineHasher {
+    private static final int MAX_SUFFIX_LINE_COUNT = 1_024;
+
+    /// Unrelated files often end with one equal row.
+    private static final int MIN_SUFFIX_LINE_COUNT = 2;
+
+    /// A line of indented JSON is only a member or a bracket.
+    private static final int MIN_JSON_SUFFIX_LINE_COUNT = 16;
+
+    /// @param prefixes shortest first
+    /// @param suffixes shortest first
+    /// @param mainSuffixIndex the longest suffix within the last half of the lines, or -1 if there is none
+    record Hashes(List<HashCode> prefixes, List<HashCode> suffixes, int mainSuffixIndex) {}
+
     private static final int BUFFER_BYTES = 256 << 10;
 
     private final boolean hasLines;
     private final byte delimiterStart;
     private final List<HashCode> hashes = new ArrayList<>();
+    private final CRC32C lineChecksum = new CRC32C();
+
+    /// A ring buffer, indexed by line number.
+    private final int[] lineChecksums = new int[MAX_SUFFIX_LINE_COUNT];
+
     private Hasher hasher = Hashing.sha256().newHasher();
 
     /// Negative within the header, which unrelated files share.
@@ -30,30 +52,49 @@ final class PrefixHasher {
 
     private boolean inLine;
 
-    private PrefixHasher(InputOptions options) {
+    private LineHasher(InputOptions options) {
         hasLines = options.format() != InputFormat.PARQUET;
         delimiterStart = options.csvSyntax().lineDelimiter()[0];
         dataLineCount = -((long) options.skippedLineCount() + options.headerLineCount());
     }
 
-    static List<HashCode> hashPrefixes(Path path, InputOptions options) throws IOException {
-        var prefixes = new PrefixHasher(options);
+    static Hashes hashFile(Path path, InputOptions options) throws IOException {
+        var lines = new LineHasher(options);
         byte[] buffer = new byte[BUFFER_BYTES];
         try (InputStream file = Files.newInputStream(path);
                 var decoder = new InputDecoder(options)) {
             int length;
             while ((length = decoder.read(buffer, 0, buffer.length)) >= 0) {
                 if (length > 0) {
-                    prefixes.addBytes(buffer, length);
+                    lines.addBytes(buffer, length);
                 } else {
                     supplyInput(file, buffer, decoder);
                 }
             }
         }
-        if (!prefixes.hasLines || (prefixes.inLine && prefixes.countLine())) {
-            prefixes.endPrefix();
+        if (!lines.hasLines || (lines.inLine && lines.countLine())) {
+            lines.endPrefix();
         }
-        return prefixes.hashes;
+        return lines.addSuffixes(
+                options.format() == InputFormat.JSON ? MIN_JSON_SUFFIX_LINE_COUNT : MIN_SUFFIX_LINE_COUNT);
+    }
+
+    private Hashes addSuffixes(int minLineCount) {
+        List<HashCode> suffixes = new ArrayList<>();
+        int mainSuffixIndex = -1;
+        for (int lineCount = minLineCount;
+                lineCount <= Math.min(dataLineCount, MAX_SUFFIX_LINE_COUNT);
+                lineCount *= 2) {
+            Hasher suffix = Hashing.sha256().newHasher();
+            LongStream.range(dataLineCount - lineCount, dataLineCount)
+                    .forEach(
+                            lineIndex -> suffix.putInt(lineChecksums[Math.floorMod(lineIndex, MAX_SUFFIX_LINE_COUNT)]));
+            suffixes.add(suffix.hash());
+            if (lineCount <= Math.ceilDiv(dataLineCount, 2)) {
+                mainSuffixIndex++;
+            }
+        }
+        return new Hashes(hashes, suffixes, mainSuffixIndex);
     }
 
     private static void supplyInput(InputStream file, byte[] buffer, InputDecoder decoder) throws IOException {
@@ -76,12 +117,17 @@ final class PrefixHasher {
                 endPrefix();
             }
             inLine = !isDelimiter;
+            if (inLine) {
+                lineChecksum.update(bytes[index]);
+            }
         }
         hasher.putBytes(bytes, hashedLength, length - hashedLength);
     }
 
     /// Returns whether the line ends a prefix.
     private boolean countLine() {
+        lineChecksums[Math.floorMod(dataLineCount, MAX_SUFFIX_LINE_COUNT)] = (int) lineChecksum.getValue();
+        lineChecksum.reset();
         return LongMath.isPowerOfTwo(++dataLineCount);
     }
 
