@@ -91,6 +91,14 @@ final class SimulatedQueryCluster {
         }
     }
 
+    /// Runs `sql`, and returns for each scan of a table the rows that its replicas have sent.
+    List<Long> listGatheredRowCounts(String sql, String tableName) {
+        return queryRows("EXPLAIN ANALYZE " + sql).stream()
+                .filter(line -> line.contains("Gather table=db." + tableName + " "))
+                .map(line -> Long.parseLong(line.replaceAll(".*\\(rows=(\\d+) .*", "$1")))
+                .toList();
+    }
+
     double sumGauges(String name) {
         return registries.stream()
                 .flatMap(registry -> registry.scrape().stream())

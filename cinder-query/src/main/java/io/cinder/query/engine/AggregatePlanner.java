@@ -50,20 +50,13 @@ final class AggregatePlanner {
     /// Returns one plan for each grouping set.
     static List<PlanNode> translateGroupingSets(ExpressionBinder binder, PlanNode input, Aggregate aggregate) {
         int setCount = aggregate.getGroupSets().size();
-        if (setCount > 1 && setCount * countSteps(input) > MAX_ROLLUP_STEP_COUNT) {
+        if (setCount > 1 && (long) setCount * input.listSteps().size() > MAX_ROLLUP_STEP_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED, "ROLLUP expands to more than maxStepCount=" + MAX_ROLLUP_STEP_COUNT);
         }
         return aggregate.getGroupSets().stream()
                 .map(set -> new AggregatePlanner(binder, input, aggregate, set).translateAggregate())
                 .toList();
-    }
-
-    private static long countSteps(PlanNode node) {
-        return 1
-                + node.getInputs().stream()
-                        .mapToLong(AggregatePlanner::countSteps)
-                        .sum();
     }
 
     private PlanNode translateAggregate() {

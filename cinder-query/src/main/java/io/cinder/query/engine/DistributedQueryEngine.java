@@ -29,16 +29,16 @@ import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.OperatorFactory;
+import io.cinder.query.plan.JoinDistributor;
 import io.cinder.query.plan.JoinOptimizer;
-import io.cinder.query.plan.PlanFormatter;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.RowEstimator;
+import io.cinder.query.plan.TopGroupsPlanner;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
 import io.cinder.query.routing.TabletSelector;
 import io.cinder.query.scan.RemovedRowScanner;
 import io.cinder.query.scan.ScanService;
-import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
@@ -161,15 +161,12 @@ public final class DistributedQueryEngine implements QueryEngine {
         ResolvedQuery resolved = resolveQuery(query, session, deadline, budget);
         Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> TabletSelector.selectTablets(
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
-        PlanNode root = createPhysicalPlan(
-                query,
-                resolved,
-                session,
-                deadline,
-                gather -> selectTablets.apply(gather).size());
+        PlanNode root = createPhysicalPlan(query, resolved, session, deadline, selectTablets);
 
+        var rootContext = new ExecutionContext(memory, deadline::checkActive);
         var factory = new OperatorFactory(
-                new ExecutionContext(memory, deadline::checkActive),
+                rootContext,
+                environment.scheduler()::getNanoTime,
                 (source, context) -> {
                     if (source instanceof PlanNode.Gather gather) {
                         var operator = new GatherOperator(
@@ -178,13 +175,24 @@ public final class DistributedQueryEngine implements QueryEngine {
                                 gather,
                                 selectTablets.apply(gather),
                                 deadline,
-                                context.memory());
+                                context);
                         resources.addCleanupAction(operator::close);
                         return operator;
                     }
                     return systemTables.openTable((PlanNode.SystemScan) source, session);
                 },
                 tasks -> deadline.awaitResult(runOnWorkers(tasks)));
+        if (query.isExplain()) {
+            var explainer =
+                    new PlanExplainer(gather -> selectTablets.apply(gather).size());
+            return new RunningQuery(
+                    PlanExplainer.COLUMNS,
+                    resolved.snapshotIndex(),
+                    () -> query.isAnalyze()
+                            ? explainer.explainExecution(factory.createOperator(root), rootContext.profile())
+                            : explainer.explainPlan(root),
+                    resources);
+        }
         return new RunningQuery(
                 describeColumns(query, resolved.plan(), root),
                 resolved.snapshotIndex(),
@@ -270,7 +278,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             ResolvedQuery resolved,
             QuerySession session,
             QueryDeadline deadline,
-            ToIntFunction<PlanNode.Gather> countTablets) {
+            Function<PlanNode.Gather, List<ScanTarget>> selectTablets) {
         LogicalPlan plan = resolved.plan();
         var binder = new ExpressionBinder(
                 session.timeZone(),
@@ -285,20 +293,28 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
-        PlanNode root = new JoinOptimizer(binder, new RowEstimator(resolved.tables()), deadline::checkActive)
-                .optimizePlan(translated);
-        if (!query.isExplain()) {
-            return root;
-        }
-        List<PlanNode> lines = PlanFormatter.formatPlan(root, countTablets).stream()
-                .<PlanNode>map(
-                        line -> new PlanNode.Project(new PlanNode.SingleRow(), List.of(Expression.Constant.of(line))))
-                .toList();
-        return new PlanNode.UnionAll(lines, List.of(DataType.STRING));
+        ToIntFunction<PlanNode.Gather> countTablets =
+                gather -> selectTablets.apply(gather).size();
+        ToIntFunction<PlanNode.Gather> countNodes = gather -> countNodes(selectTablets.apply(gather));
+        var estimator = new RowEstimator(resolved.tables());
+        PlanNode ordered = new JoinOptimizer(binder, estimator, deadline::checkActive).optimizePlan(translated);
+        return featureLevel < FeatureLevel.LEVEL_2
+                ? ordered
+                : new TopGroupsPlanner(countNodes)
+                        .addTopGroups(
+                                new JoinDistributor(estimator, countNodes, countTablets).distributeJoins(ordered));
+    }
+
+    private static int countNodes(List<ScanTarget> targets) {
+        return (int) targets.stream()
+                .flatMap(target -> target.nodeIds().stream())
+                .distinct()
+                .limit(targets.size())
+                .count();
     }
 
     private static List<ResultColumn> describeColumns(NormalizedQuery query, LogicalPlan plan, PlanNode root) {
-        List<String> names = query.isExplain() ? List.of("Explain String") : plan.getColumnNames(query);
+        List<String> names = plan.getColumnNames(query);
         List<DataType> types = root.getTypes();
         return IntStream.range(0, names.size())
                 .mapToObj(index -> new ResultColumn(names.get(index), types.get(index), plan.isNullable(index)))

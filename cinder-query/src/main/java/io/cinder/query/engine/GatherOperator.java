@@ -1,19 +1,18 @@
 package io.cinder.query.engine;
 
-import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.operator.EncodedBatches;
+import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
+import io.cinder.query.operator.StepProfile;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,9 @@ final class GatherOperator implements Operator {
     private final QueryDeadline deadline;
 
     private final MemoryAccount batchMemory;
+    private final StepProfile profile;
     private final CompletableFuture<DistributedScan> scan;
-    private Iterator<ByteBuffer> batches = Collections.emptyIterator();
+    private Operator batches = EMPTY;
     private boolean hasLastBatches;
 
     GatherOperator(
@@ -35,7 +35,10 @@ final class GatherOperator implements Operator {
             PlanNode.Gather gather,
             List<ScanTarget> targets,
             QueryDeadline deadline,
-            MemoryAccount memory) {
+            ExecutionContext context) {
+        MemoryAccount memory = context.memory();
+        profile = context.profile();
+        profile.addFragment(gather.fragment());
         this.scheduler = scheduler;
         this.types = gather.getTypes();
         this.deadline = deadline;
@@ -47,20 +50,17 @@ final class GatherOperator implements Operator {
 
     @Override
     public @Nullable ColumnBatch readBatch() {
-        while (!batches.hasNext()) {
-            batches = Collections.emptyIterator();
-            if (hasLastBatches) {
-                return null;
-            }
+        ColumnBatch batch = batches.readBatch();
+        while (batch == null && !hasLastBatches) {
+            batches = EMPTY;
             DistributedScan.Batches next =
                     deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readBatches, scheduler));
-            batches = next.encoded().iterator();
+            batches = new EncodedBatches(next.encoded(), types, batchMemory);
             hasLastBatches = next.isLast();
+            profile.addFragmentStatistics(next.statistics());
+            batch = batches.readBatch();
         }
-        ByteBuffer encoded = batches.next();
-        // Decoding adds NULL flags and string codes.
-        batchMemory.ensureSizeBytes(2L * encoded.remaining());
-        return BatchCodec.decodeBatch(encoded, types);
+        return batch;
     }
 
     void close() {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The groups of a hash aggregation, with their accumulated values. One thread at a time.
-final class AggregateState {
+final class AggregateState implements GroupingOperator.State {
 
     private final MemoryAccount memory;
     private final List<Evaluator> keys;
@@ -34,7 +34,8 @@ final class AggregateState {
                 .toList();
     }
 
-    void addBatch(ColumnBatch batch) {
+    @Override
+    public void addBatch(ColumnBatch batch) {
         int[] groups = groupTable.addGroups(Evaluator.projectBatch(keys, batch));
         for (RunningCall call : calls) {
             call.addRows(batch, groups, groupTable.getGroupCount());
@@ -42,7 +43,8 @@ final class AggregateState {
     }
 
     /// Returns one row per group.
-    ColumnBatch getResult() {
+    @Override
+    public ColumnBatch getResult() {
         int groupCount = groupTable.getGroupCount();
         List<ColumnVector> columns = new ArrayList<>(groupTable.decodeKeys());
         calls.forEach(call -> columns.add(call.getResult(groupCount)));

@@ -6,17 +6,21 @@ import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import java.util.List;
 
-/// The limits of an operator. One thread at a time.
+/// The limits and the profile of an operator. One thread at a time.
 ///
 /// @param activityCheck throws once the query is cancelled or has timed out
-public record ExecutionContext(MemoryAccount memory, Runnable activityCheck) {
+public record ExecutionContext(MemoryAccount memory, Runnable activityCheck, StepProfile profile) {
+    public ExecutionContext(MemoryAccount memory, Runnable activityCheck) {
+        this(memory, activityCheck, StepProfile.createRoot());
+    }
+
     public void checkActive() {
         activityCheck.run();
     }
 
     /// Returns a context whose memory can be released separately.
     ExecutionContext openChild() {
-        return new ExecutionContext(memory.openChild(), activityCheck);
+        return new ExecutionContext(memory.openChild(), activityCheck, profile);
     }
 
     /// Returns evaluators that charge their vectors and strings to this context.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// A hash join that holds the right input in memory and streams the left one. Without keys it is a nested loop.
 final class JoinOperator implements Operator {
     private static final int NO_ROW = -1;
+    private static final int[] ALL_ROWS = Vectors.createRange(0, BATCH_ROW_COUNT);
 
     private final Operator left;
     private final Operator right;
@@ -26,6 +27,8 @@ final class JoinOperator implements Operator {
     private final RowBuffer rightRows;
     private final GroupTable rightGroups;
     private final BitSet matchedRightRows = new BitSet();
+    private final int[] leftMatches = new int[BATCH_ROW_COUNT];
+    private final int[] rightMatches = new int[BATCH_ROW_COUNT];
 
     /// The right rows of each group form a linked list.
     private int[] firstRows = new int[0];
@@ -141,7 +144,9 @@ final class JoinOperator implements Operator {
             this.batch = batch;
             int[] groups = rightGroups.findGroups(Evaluator.projectBatch(leftKeys, batch));
             candidates = new int[batch.getRowCount()];
-            Arrays.setAll(candidates, row -> groups[row] == HashIndex.ABSENT ? NO_ROW : firstRows[groups[row]]);
+            for (int row = 0; row < candidates.length; row++) {
+                candidates[row] = groups[row] == HashIndex.ABSENT ? NO_ROW : firstRows[groups[row]];
+            }
         }
 
         @Override
@@ -158,25 +163,31 @@ final class JoinOperator implements Operator {
         }
 
         private ColumnBatch readMatches() {
-            int[] leftIndexes = new int[BATCH_ROW_COUNT];
-            int[] rightIndexes = new int[BATCH_ROW_COUNT];
+
             int count = 0;
             while (position < candidates.length && count < BATCH_ROW_COUNT) {
                 int rightRow = candidates[position];
                 if (rightRow == NO_ROW) {
                     position++;
                 } else {
-                    leftIndexes[count] = position;
-                    rightIndexes[count++] = rightRow;
+                    leftMatches[count] = position;
+                    rightMatches[count++] = rightRow;
                     candidates[position] = nextRows[rightRow];
                 }
             }
-            return filterPairs(Arrays.copyOf(leftIndexes, count), Arrays.copyOf(rightIndexes, count));
+            return filterPairs(Arrays.copyOf(leftMatches, count), Arrays.copyOf(rightMatches, count));
         }
 
         private ColumnBatch filterPairs(int[] leftIndexes, int[] rightIndexes) {
-            ColumnBatch pairs = combineColumns(
-                    Vectors.gatherRows(batch, leftIndexes), Vectors.gatherRows(rightRows.getRows(), rightIndexes));
+            boolean hasOneMatchPerRow =
+                    Arrays.equals(leftIndexes, 0, leftIndexes.length, ALL_ROWS, 0, leftIndexes.length);
+            ColumnBatch leftRows = hasOneMatchPerRow
+                    ? new ColumnBatch(batch.getVectors(), leftIndexes.length)
+                    : Vectors.gatherRows(batch, leftIndexes);
+            ColumnBatch pairs = combineColumns(leftRows, Vectors.gatherRows(rightRows.getRows(), rightIndexes));
+            if (conditions.isEmpty() && !plan.keepsLeft() && !plan.keepsRight()) {
+                return pairs;
+            }
             int[] pairIndexes = Vectors.createRange(0, leftIndexes.length);
             for (Evaluator condition : conditions) {
                 int[] rows = condition.selectRows(pairs);

@@ -55,15 +55,20 @@ final class MergeAggregateOperator implements Operator {
     @Override
     public @Nullable ColumnBatch readBatch() {
         if (output == null) {
-            boolean hasInput = true;
-            while (hasInput) {
-                hasInput = mergeNextRound();
-            }
-            output = Operator.concatenateOperators(partitions.stream()
-                    .<Operator>map(state -> new SliceOperator(state.getResult()))
-                    .toList());
+            output = mergeInput();
         }
         return output.readBatch();
+    }
+
+    /// Reads the whole input, and returns its groups.
+    Operator mergeInput() {
+        boolean hasInput = true;
+        while (hasInput) {
+            hasInput = mergeNextRound();
+        }
+        return Operator.concatenateOperators(partitions.stream()
+                .<Operator>map(state -> new SliceOperator(state.getResult()))
+                .toList());
     }
 
     private boolean mergeNextRound() {

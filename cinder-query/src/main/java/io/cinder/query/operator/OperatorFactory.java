@@ -4,53 +4,127 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// Creates the operators of a plan. Each has its own memory account, which closes after its last batch.
-///
-/// @param sources creates the operator of a step that reads a table
-/// @param runInParallel runs independent tasks, and returns after all of them
-public record OperatorFactory(
-        ExecutionContext rootContext,
-        BiFunction<PlanNode, ExecutionContext, Operator> sources,
-        Consumer<List<Runnable>> runInParallel) {
-    public Operator createOperator(PlanNode node) {
-        ExecutionContext context = rootContext.openChild();
-        context.memory().addBytes(getOutputBytes(node));
-        return new ManagedOperator(createStep(node, context), context);
+/// Creates the operators of a plan. Each has its own profile, and its own memory account, which closes after its last
+/// batch. One thread at a time.
+public final class OperatorFactory {
+    private final ExecutionContext rootContext;
+    private final LongSupplier nanoClock;
+    private final BiFunction<PlanNode, ExecutionContext, Operator> sources;
+    private final Consumer<List<Runnable>> runInParallel;
+
+    /// The inputs that were started for a broadcast. A local join reads those that were not sent.
+    private final IdentityHashMap<PlanNode, BroadcastInput> broadcastInputs = new IdentityHashMap<>();
+
+    /// @param sources creates the operator of a step that reads a table
+    /// @param runInParallel runs independent tasks, and returns after all of them
+    public OperatorFactory(
+            ExecutionContext rootContext,
+            LongSupplier nanoClock,
+            BiFunction<PlanNode, ExecutionContext, Operator> sources,
+            Consumer<List<Runnable>> runInParallel) {
+        this.rootContext = rootContext;
+        this.nanoClock = nanoClock;
+        this.sources = sources;
+        this.runInParallel = runInParallel;
     }
 
-    private Operator createStep(PlanNode node, ExecutionContext context) {
+    /// Blocks while it reads the inputs that are broadcast.
+    public Operator createOperator(PlanNode node) {
+        return createOperator(node, rootContext);
+    }
+
+    private Operator createOperator(PlanNode node, ExecutionContext parent) {
+        Operator startedInput = broadcastInputs.remove(node);
+        if (startedInput != null) {
+            return startedInput;
+        }
+        return startStep(node instanceof PlanNode.Gather gather ? resolveBroadcasts(gather, parent) : node, parent);
+    }
+
+    private PlanNode resolveBroadcasts(PlanNode.Gather gather, ExecutionContext parent) {
+        return new BroadcastResolver(
+                        gather, rootContext.memory().getMaxQueryBytes(), broadcast -> startBroadcast(broadcast, parent))
+                .resolvePlan();
+    }
+
+    private BroadcastInput startBroadcast(PlanNode.Broadcast broadcast, ExecutionContext parent) {
+        var input = new BroadcastInput(
+                startStep(broadcast, parent),
+                broadcast.getTypes(),
+                rootContext.memory().openChild());
+        broadcastInputs.put(broadcast, input);
+        return input;
+    }
+
+    private Operator startStep(PlanNode node, ExecutionContext parent) {
+        var context = new ExecutionContext(
+                rootContext.memory().openChild(),
+                rootContext.activityCheck(),
+                parent.profile().addChild(node));
+        context.memory().addBytes(getOutputBytes(node));
+        long startNanos = nanoClock.getAsLong();
+        Operator operator = createStep(node, context, input -> createOperator(input, context));
+        context.profile().addRows(0, nanoClock.getAsLong() - startNanos);
+        return new ManagedOperator(operator, context);
+    }
+
+    private Operator createStep(PlanNode node, ExecutionContext context, Function<PlanNode, Operator> inputs) {
         return switch (node) {
             case PlanNode.TabletScan _, PlanNode.Gather _, PlanNode.SystemScan _ -> sources.apply(node, context);
             case PlanNode.SingleRow _ -> new SliceOperator(new ColumnBatch(List.of(), 1));
+            case PlanNode.EncodedRows rows ->
+                new EncodedBatches(
+                        rows.batches(), rows.types(), context.memory().openChild());
+            case PlanNode.Broadcast broadcast -> inputs.apply(broadcast.input());
             case PlanNode.Filter filter ->
-                mapBatches(filter.input(), context.compileExpressions(filter.conditions()), Evaluator::filterBatch);
+                mapBatches(
+                        inputs.apply(filter.input()),
+                        context.compileExpressions(filter.conditions()),
+                        Evaluator::filterBatch);
             case PlanNode.Project project ->
-                mapBatches(project.input(), context.compileExpressions(project.expressions()), Evaluator::projectBatch);
+                mapBatches(
+                        inputs.apply(project.input()),
+                        context.compileExpressions(project.expressions()),
+                        Evaluator::projectBatch);
             case PlanNode.Aggregate aggregate
             when MergeAggregateOperator.supportsPlan(aggregate) ->
-                new MergeAggregateOperator(createOperator(aggregate.input()), aggregate, context, runInParallel);
-            case PlanNode.Aggregate aggregate ->
-                new AggregateOperator(createOperator(aggregate.input()), aggregate, context);
-            case PlanNode.Sort sort -> new SortOperator(createOperator(sort.input()), sort, context);
-            case PlanNode.Limit limit -> new LimitOperator(createOperator(limit.input()), limit);
+                new MergeAggregateOperator(inputs.apply(aggregate.input()), aggregate, context, runInParallel);
+            case PlanNode.Aggregate step ->
+                new GroupingOperator(
+                        inputs.apply(step.input()), step.partial(), context, child -> new AggregateState(step, child));
+            case PlanNode.TopRows top ->
+                new GroupingOperator(
+                        inputs.apply(top.input()), top.partial(), context, child -> new TopRowsState(top, child));
+            case PlanNode.TopGroups top -> new TopGroupsOperator(top, context, inputs, runInParallel);
+            case PlanNode.TruncateGroups step -> new TruncateGroupsOperator(inputs.apply(step.input()), step, context);
+            case PlanNode.Sort sort -> new SortOperator(inputs.apply(sort.input()), sort, context);
+            case PlanNode.Limit limit -> new LimitOperator(inputs.apply(limit.input()), limit);
             case PlanNode.Join join ->
-                new JoinOperator(createOperator(join.left()), createOperator(join.right()), join, context);
+                new JoinOperator(inputs.apply(join.left()), inputs.apply(join.right()), join, context);
             case PlanNode.UnionAll union ->
                 Operator.concatenateOperators(
-                        union.inputs().stream().map(this::createOperator).toList());
-            case PlanNode.Window window -> new WindowOperator(createOperator(window.input()), window, context);
+                        union.inputs().stream().map(inputs).toList());
+            case PlanNode.Window window -> new WindowOperator(inputs.apply(window.input()), window, context);
         };
     }
 
     /// Returns the size of a full batch, unless the step allocates none or charges the actual size itself.
     private static long getOutputBytes(PlanNode node) {
         return switch (node) {
-            case PlanNode.SingleRow _, PlanNode.Project _, PlanNode.UnionAll _, PlanNode.Gather _ -> 0;
+            case PlanNode.SingleRow _,
+                    PlanNode.Project _,
+                    PlanNode.UnionAll _,
+                    PlanNode.Gather _,
+                    PlanNode.Broadcast _,
+                    PlanNode.EncodedRows _ -> 0;
             default ->
                 node.getTypes().stream()
                         .mapToLong(type -> MemoryAccount.getVectorBytes(type, Operator.BATCH_ROW_COUNT))
@@ -58,18 +132,16 @@ public record OperatorFactory(
         };
     }
 
-    private Operator mapBatches(
-            PlanNode inputNode,
-            List<Evaluator> evaluators,
-            BiFunction<List<Evaluator>, ColumnBatch, ColumnBatch> mapping) {
-        Operator input = createOperator(inputNode);
+    private static Operator mapBatches(
+            Operator input, List<Evaluator> evaluators, BiFunction<List<Evaluator>, ColumnBatch, ColumnBatch> mapping) {
+
         return () -> {
             ColumnBatch batch = input.readBatch();
             return batch == null ? null : mapping.apply(evaluators, batch);
         };
     }
 
-    private static final class ManagedOperator implements Operator {
+    private final class ManagedOperator implements Operator {
         private final ExecutionContext context;
         private Operator delegate;
 
@@ -81,7 +153,9 @@ public record OperatorFactory(
         @Override
         public @Nullable ColumnBatch readBatch() {
             context.checkActive();
+            long startNanos = nanoClock.getAsLong();
             ColumnBatch batch = delegate.readBatch();
+            context.profile().addRows(batch == null ? 0 : batch.getRowCount(), nanoClock.getAsLong() - startNanos);
             if (batch == null) {
                 delegate = EMPTY;
                 context.memory().close();

@@ -100,7 +100,7 @@ record RowOrder(List<OrderKey> keys) {
         return key.descending() ? ~prefix : prefix;
     }
 
-    private static long abbreviateValue(ColumnVector vector, int row) {
+    static long abbreviateValue(ColumnVector vector, int row) {
         if (vector instanceof Int128Vector wide) {
             long high = wide.getHighWords()[row];
             long low = wide.getLowWords()[row];

@@ -14,18 +14,11 @@ public record JoinOptimizer(ExpressionBinder binder, RowEstimator estimator, Run
     public PlanNode optimizePlan(PlanNode node) {
         checkActive.run();
         return switch (node) {
-            case PlanNode.TabletScan _, PlanNode.SystemScan _, PlanNode.SingleRow _, PlanNode.Gather _ -> node;
-            case PlanNode.Filter filter -> new PlanNode.Filter(optimizePlan(filter.input()), filter.conditions());
-            case Project project -> new Project(optimizePlan(project.input()), project.expressions());
-            case PlanNode.Aggregate step ->
-                new PlanNode.Aggregate(optimizePlan(step.input()), step.keys(), step.aggregations(), step.partial());
-            case PlanNode.Sort sort -> new PlanNode.Sort(optimizePlan(sort.input()), sort.keys(), sort.limit());
-            case PlanNode.Limit limit -> new PlanNode.Limit(optimizePlan(limit.input()), limit.start(), limit.end());
-            case PlanNode.Window window -> new PlanNode.Window(optimizePlan(window.input()), window.call());
-            case PlanNode.UnionAll union ->
-                new PlanNode.UnionAll(
-                        union.inputs().stream().map(this::optimizePlan).toList(), union.types());
+            case PlanNode.Gather _ -> node;
             case Join join -> estimator.hasRowCounts() ? reorderJoin(join) : join;
+            default ->
+                node.withInputs(
+                        node.getInputs().stream().map(this::optimizePlan).toList());
         };
     }
 

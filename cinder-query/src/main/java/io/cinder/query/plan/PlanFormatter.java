@@ -17,7 +17,7 @@ public final class PlanFormatter {
                 .toList();
     }
 
-    private static String formatStep(PlanNode node, ToIntFunction<PlanNode.Gather> countTablets) {
+    public static String formatStep(PlanNode node, ToIntFunction<PlanNode.Gather> countTablets) {
         return switch (node) {
             case PlanNode.TabletScan scan ->
                 "TabletScan columns=%s conditions=%s"
@@ -41,6 +41,18 @@ public final class PlanFormatter {
                 "Join keys=%s conditions=%s keepsLeft=%b keepsRight=%b"
                         .formatted(join.keys(), join.conditions(), join.keepsLeft(), join.keepsRight());
             case PlanNode.UnionAll _ -> "UnionAll";
+            case PlanNode.Broadcast broadcast -> "Broadcast maxRows=" + broadcast.maxRowCount();
+            case PlanNode.EncodedRows rows -> "BroadcastRows bytes=" + rows.getSizeBytes();
+            case PlanNode.TopGroups top -> "TopGroups column=#%d limit=%d".formatted(top.columnIndex(), top.limit());
+            case PlanNode.TruncateGroups step ->
+                "TruncateGroups column=#%d kept=%d".formatted(step.columnIndex(), step.keptCount());
+            case PlanNode.TopRows top ->
+                "%s partition=%s order=%s limit=%d"
+                        .formatted(
+                                top.partial() ? "PartialTopRows" : "TopRows",
+                                top.partitionKeys(),
+                                top.orderKeys(),
+                                top.limit());
             case PlanNode.Window(PlanNode _, WindowCall call) ->
                 "Window %s[%s] partition=%s order=%s"
                         .formatted(call.kind(), call.argument(), call.partitionKeys(), call.orderKeys());

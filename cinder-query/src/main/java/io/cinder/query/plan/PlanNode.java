@@ -1,6 +1,8 @@
 package io.cinder.query.plan;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -8,6 +10,7 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.sql.expression.ChangedFunctions;
 import io.cinder.sql.expression.Expression;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,7 +44,7 @@ public sealed interface PlanNode {
     /// @param featureLevel the level that every replica supports
     @TypeId(2)
     record Gather(String tableName, PlanNode fragment, int featureLevel) implements PlanNode {
-        Gather withFragment(PlanNode newFragment) {
+        public Gather withFragment(PlanNode newFragment) {
             return new Gather(tableName, newFragment, featureLevel);
         }
 
@@ -111,12 +114,53 @@ public sealed interface PlanNode {
     @TypeId(12)
     record Window(PlanNode input, WindowCall call) implements PlanNode {}
 
+    /// The right input of a [Join] in a fragment. The node that received the query computes it, and sends it to the
+    /// replicas as [EncodedRows]. If it is too large, that node runs the join and the steps above it.
+    @TypeId(13)
+    record Broadcast(PlanNode input, long maxRowCount) implements PlanNode {}
+
+    /// @param batches in the form of [io.cinder.core.batch.BatchCodec]
+    @TypeId(14)
+    record EncodedRows(List<DataType> types, List<ByteBuffer> batches, long rowCount) implements PlanNode {
+        /// The key, the index slots and the links of a row in a hash join, in arrays that double.
+        private static final long JOIN_BYTES_PER_ROW = 128;
+
+        public long getSizeBytes() {
+            return batches.stream().mapToLong(ByteBuffer::remaining).sum();
+        }
+
+        public long estimateJoinBytes() {
+            return JOIN_BYTES_PER_ROW * rowCount + 3 * getSizeBytes();
+        }
+    }
+
+    /// Some groups of `input`, among them all that no `limit` others exceed in one column.
+    ///
+    /// @param input an [Aggregate] that merges a [Gather]
+    /// @param columnIndex a count or an exact sum
+    /// @param nodeCount the nodes that run the fragment
+    @TypeId(15)
+    record TopGroups(PlanNode input, int columnIndex, int limit, int nodeCount) implements PlanNode {}
+
+    /// Of each batch of a partial aggregate, all groups or the `keptCount` with the highest values in one column.
+    /// A further column has the *error bound*. It is 0 if no group is omitted, and otherwise exceeds the
+    /// amount by which the omitted values can change the difference between two totals.
+    @TypeId(16)
+    record TruncateGroups(PlanNode input, int columnIndex, int keptCount, int nodeCount) implements PlanNode {}
+
+    /// The first `limit` rows for each value of `partitionKeys`, with their row number as a further column.
+    ///
+    /// @param partial whether more rows may be returned, and no row numbers
+    @TypeId(17)
+    record TopRows(PlanNode input, List<Expression> partitionKeys, List<OrderKey> orderKeys, int limit, boolean partial)
+            implements PlanNode {}
+
     /// An equality of an expression over the left input and one over the right input, which have the same encoding.
     record JoinKey(Expression left, Expression right, boolean matchesNulls) {}
 
     default List<PlanNode> getInputs() {
         return switch (this) {
-            case TabletScan _, SystemScan _, SingleRow _ -> List.of();
+            case TabletScan _, SystemScan _, SingleRow _, EncodedRows _ -> List.of();
             case Gather gather -> List.of(gather.fragment());
             case Filter filter -> List.of(filter.input());
             case Project project -> List.of(project.input());
@@ -126,6 +170,39 @@ public sealed interface PlanNode {
             case Join join -> List.of(join.left(), join.right());
             case UnionAll union -> union.inputs();
             case Window window -> List.of(window.input());
+            case Broadcast broadcast -> List.of(broadcast.input());
+            case TopGroups top -> List.of(top.input());
+            case TruncateGroups truncation -> List.of(truncation.input());
+            case TopRows top -> List.of(top.input());
+        };
+    }
+
+    /// Returns this step over other inputs, which have the columns of [#getInputs].
+    default PlanNode withInputs(List<PlanNode> inputs) {
+        return switch (this) {
+            case TabletScan _, SystemScan _, SingleRow _, EncodedRows _ -> this;
+            case Gather gather -> gather.withFragment(inputs.getFirst());
+            case Filter filter -> new Filter(inputs.getFirst(), filter.conditions());
+            case Project project -> new Project(inputs.getFirst(), project.expressions());
+            case Aggregate step -> new Aggregate(inputs.getFirst(), step.keys(), step.aggregations(), step.partial());
+            case Sort sort -> new Sort(inputs.getFirst(), sort.keys(), sort.limit());
+            case Limit limit -> new Limit(inputs.getFirst(), limit.start(), limit.end());
+            case Join join ->
+                new Join(
+                        inputs.getFirst(),
+                        inputs.getLast(),
+                        join.keys(),
+                        join.conditions(),
+                        join.keepsLeft(),
+                        join.keepsRight());
+            case UnionAll union -> new UnionAll(inputs, union.types());
+            case Window window -> new Window(inputs.getFirst(), window.call());
+            case Broadcast broadcast -> new Broadcast(inputs.getFirst(), broadcast.maxRowCount());
+            case TopGroups top -> new TopGroups(inputs.getFirst(), top.columnIndex(), top.limit(), top.nodeCount());
+            case TruncateGroups step ->
+                new TruncateGroups(inputs.getFirst(), step.columnIndex(), step.keptCount(), step.nodeCount());
+            case TopRows top ->
+                new TopRows(inputs.getFirst(), top.partitionKeys(), top.orderKeys(), top.limit(), top.partial());
         };
     }
 
@@ -133,7 +210,7 @@ public sealed interface PlanNode {
         return switch (this) {
             case TabletScan scan -> Lists.transform(scan.columns(), Column::type);
             case SystemScan scan -> Lists.transform(scan.columns(), Column::type);
-            case SingleRow _, Gather _, Filter _, Sort _, Limit _, Join _ ->
+            case SingleRow _, Gather _, Filter _, Sort _, Limit _, Join _, Broadcast _, TopGroups _ ->
                 getInputs().stream().flatMap(input -> input.getTypes().stream()).toList();
             case Project project -> Expression.getTypes(project.expressions());
             case Aggregate aggregate ->
@@ -142,16 +219,25 @@ public sealed interface PlanNode {
                                 aggregate.aggregations().stream().map(Aggregation::getType))
                         .toList();
             case UnionAll union -> union.types();
-            case Window window ->
-                Stream.concat(
-                                window.input().getTypes().stream(),
-                                Stream.of(window.call().type()))
-                        .toList();
+            case EncodedRows rows -> rows.types();
+            case Window window -> appendType(window.input(), window.call().type());
+            case TruncateGroups truncation -> appendType(truncation.input(), DataType.BIGINT);
+            case TopRows top -> top.partial() ? top.input().getTypes() : appendType(top.input(), DataType.BIGINT);
         };
+    }
+
+    private static List<DataType> appendType(PlanNode input, DataType type) {
+        return Stream.concat(input.getTypes().stream(), Stream.of(type)).toList();
     }
 
     /// Returns a reference to each column of this step's result.
     default List<Expression> createReferences() {
         return Expression.createReferences(getTypes());
+    }
+
+    /// Returns this step and all below it, in preorder.
+    default List<PlanNode> listSteps() {
+        return ImmutableList.copyOf(
+                Traverser.<PlanNode>forTree(PlanNode::getInputs).depthFirstPreOrder(this));
     }
 }

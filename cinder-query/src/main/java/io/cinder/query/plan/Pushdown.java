@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.plan.PlanNode.Gather;
 import io.cinder.query.plan.PlanNode.Project;
@@ -22,13 +23,18 @@ import java.util.stream.Stream;
 
 /// Adds steps to a plan, and moves as much of each as possible into the fragment that runs on the replicas.
 ///
-/// A fragment is one projection of a filtered scan until an aggregate or a limit ends it.
+/// A fragment is one projection of a filtered scan, and then any joins, filters and projections, until an aggregate or
+/// a
+/// limit ends it. The step that completes these always lies above their [Gather], so nothing more is added to it.
 public final class Pushdown {
     /// Above this, a top-N per replica uses much memory and removes few rows.
     private static final long MAX_TOP_ROW_COUNT = 100_000;
 
     /// Nested subqueries that each use a column twice would otherwise give a plan of exponential size.
     private static final long MAX_INLINED_NODE_COUNT = 50_000;
+
+    /// Each row of [PlanNode.TopRows] is compared with up to this many others.
+    private static final long MAX_ROWS_PER_PARTITION = 100;
 
     private Pushdown() {}
 
@@ -61,8 +67,35 @@ public final class Pushdown {
                         project.expressions());
             case PlanNode.SystemScan scan ->
                 new PlanNode.Filter(new PlanNode.SystemScan(scan.tableName(), scan.columns(), conditions), conditions);
+            case Gather gather -> gather.withFragment(new PlanNode.Filter(gather.fragment(), conditions));
+            case PlanNode.Window window -> new PlanNode.Filter(limitRowNumbers(window, conditions), conditions);
             default -> new PlanNode.Filter(input, conditions);
         };
+    }
+
+    /// Replaces a `ROW_NUMBER` that `conditions` limit, so that its input need not fit in memory.
+    private static PlanNode limitRowNumbers(PlanNode.Window window, List<Expression> conditions) {
+        List<Expression> columns = window.input().createReferences();
+        Object upperBound = ColumnRange.deriveRange(conditions, columns.size())
+                .map(ColumnRange::upper)
+                .orElse(null);
+        WindowCall call = window.call();
+        if (call.kind() != WindowCall.Kind.ROW_NUMBER
+                || !(upperBound instanceof Long limit)
+                || limit > MAX_ROWS_PER_PARTITION) {
+            return window;
+        }
+        List<Expression> partitionKeys = call.partitionKeys().stream()
+                .map(key -> columns.get(key.columnIndex()))
+                .toList();
+        return addTopRows(window.input(), partitionKeys, call.orderKeys(), (int) Math.max(1, limit));
+    }
+
+    static PlanNode addTopRows(PlanNode input, List<Expression> partitionKeys, List<OrderKey> orderKeys, int limit) {
+        PlanNode reduced = input instanceof Gather gather && gather.featureLevel() >= FeatureLevel.LEVEL_2
+                ? gather.withFragment(new PlanNode.TopRows(gather.fragment(), partitionKeys, orderKeys, limit, true))
+                : input;
+        return new PlanNode.TopRows(reduced, partitionKeys, orderKeys, limit, false);
     }
 
     public static PlanNode addProject(PlanNode input, List<Expression> expressions) {
@@ -75,7 +108,9 @@ public final class Pushdown {
                     ? gather.withFragment(pruneColumns(scan, inlineExpressions(expressions, outputs)))
                     : addLocalProject(gather, expressions);
         }
-        return new Project(input, expressions);
+        return input instanceof Gather gather
+                ? gather.withFragment(new Project(gather.fragment(), expressions))
+                : new Project(input, expressions);
     }
 
     /// The replicas group by the arguments of DISTINCT aggregations too, so those are deduplicated in the final step.

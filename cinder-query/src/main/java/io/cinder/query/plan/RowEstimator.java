@@ -51,8 +51,13 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
             case PlanNode.SingleRow _ -> SINGLE_ROW;
             case PlanNode.SystemScan _ -> SYSTEM_TABLE;
             case PlanNode.Gather gather -> estimateStep(gather.fragment(), estimateScan(gather));
-            case PlanNode.Project project -> estimateStep(project.input(), scan);
-            case PlanNode.Window window -> estimateStep(window.input(), scan);
+            case PlanNode.EncodedRows rows -> new Estimate((double) rows.rowCount(), (double) rows.rowCount());
+            case PlanNode.Project _,
+                    PlanNode.Window _,
+                    PlanNode.Broadcast _,
+                    PlanNode.TopGroups _,
+                    PlanNode.TruncateGroups _,
+                    PlanNode.TopRows _ -> estimateStep(node.getInputs().getFirst(), scan);
             case PlanNode.Sort sort -> estimateStep(sort.input(), scan).limitRows((double) sort.limit());
             case PlanNode.Limit limit -> estimateStep(limit.input(), scan).limitRows((double) limit.end());
             case PlanNode.Filter filter -> applyFilter(estimateStep(filter.input(), scan));

@@ -12,6 +12,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
 import java.nio.ByteBuffer;
@@ -49,7 +50,8 @@ public final class DistributedScan {
     private static final int REFUSALS_PER_DELAY = 4;
 
     /// @param encoded in the form of [io.cinder.core.batch.BatchCodec]
-    public record Batches(List<ByteBuffer> encoded, boolean isLast) {}
+    /// @param statistics those of the scans that end with these batches
+    public record Batches(List<ByteBuffer> encoded, List<StepStatistics> statistics, boolean isLast) {}
 
     private final ScanRouter router;
     private final Environment environment;
@@ -311,13 +313,15 @@ public final class DistributedScan {
         }
         reader = null;
         List<ByteBuffer> batches = new ArrayList<>();
+        List<StepStatistics> statistics = new ArrayList<>();
         while (failure == null && !readableAttempts.isEmpty()) {
+            statistics.addAll(readableAttempts.element().scan().getStatistics());
             batches.addAll(consumeBatches(readableAttempts.remove()));
         }
         if (failure != null) {
             result.completeExceptionally(failure);
         } else {
-            result.complete(new Batches(batches, unreadTabletCount == 0));
+            result.complete(new Batches(batches, statistics, unreadTabletCount == 0));
         }
     }
 

@@ -7,6 +7,7 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.rpc.Request;
+import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.scan.ScanRequest;
 import io.cinder.query.scan.ScanRequest.Page;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ final class RemoteScan {
     private final long startNanos;
     private List<ByteBuffer> batches = new ArrayList<>();
     private long bufferedBytes;
+    private List<StepStatistics> statistics = List.of();
 
     /// Null after the last page.
     private @Nullable Request<Page> nextRequest;
@@ -66,6 +68,11 @@ final class RemoteScan {
         return bufferedBytes + (isComplete() ? 0 : nextPageBytes);
     }
 
+    /// Returns none before the last page.
+    List<StepStatistics> getStatistics() {
+        return statistics;
+    }
+
     boolean isComplete() {
         return nextRequest == null;
     }
@@ -80,6 +87,7 @@ final class RemoteScan {
 
     void addPage(Page page) {
         batches.addAll(page.batches());
+        statistics = page.statistics();
         bufferedBytes += page.getSizeBytes();
         // Pages grow with the buffer, so a large result needs few round trips, and reserves at most twice its size.
         nextPageBytes = Math.max(Math.clamp(bufferedBytes, start.maxPageBytes(), maxPageBytes), page.nextBatchBytes());

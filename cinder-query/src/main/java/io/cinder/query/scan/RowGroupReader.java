@@ -11,6 +11,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
+import io.cinder.query.operator.StepProfile;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
@@ -48,6 +49,7 @@ final class RowGroupReader {
     private final List<Evaluator> otherConditions;
     private final @Nullable RemovalFilter removalFilter;
     private final MemoryAccount chunkMemory;
+    private final StepProfile profile;
     private final ColumnBatch batch;
     private final LongVector versions = new LongVector(DataType.BIGINT, 0);
 
@@ -78,6 +80,7 @@ final class RowGroupReader {
                 new PlanNode.TabletScan(scan.columns(), others, scan.removals(), scan.snapshotIndex()));
         otherConditions = context.compileExpressions(others);
         chunkMemory = context.memory().openChild();
+        profile = context.profile();
         batch = ColumnBatch.create(scan.getTypes(), 0);
     }
 
@@ -155,6 +158,7 @@ final class RowGroupReader {
             batchStartRow = Math.max(startRow, firstBlock * Segment.BLOCK_ROW_COUNT);
             batchEndRow = Math.min(endRow, endBlock * Segment.BLOCK_ROW_COUNT);
             decodedColumns.clear();
+            profile.addScannedRows(batchEndRow - batchStartRow);
             return decodeSelectedRows(skipRemovedRows(selectVisibleRows(applyRangeConditions(firstBlock, endBlock))));
         }
 

@@ -54,6 +54,7 @@ final class ScanExecution {
     private CompletableFuture<Page> currentPage = new CompletableFuture<>();
     private int pageIndex;
     private long elapsedIntervalCount;
+    private long taskMemoryBytes = TASK_MEMORY_BYTES;
 
     /// Workers read it too.
     private volatile boolean isClosed;
@@ -73,6 +74,7 @@ final class ScanExecution {
                         .toList())
                 .thenCompose(_ -> {
                     checkOpen();
+                    reserveBroadcastRows();
                     rowGroups = new RowGroupQueue(
                             tablets,
                             cache,
@@ -115,6 +117,16 @@ final class ScanExecution {
         }
     }
 
+    /// Each task builds its own hash tables from these rows.
+    private void reserveBroadcastRows() {
+        for (PlanNode step : request.fragment().listSteps()) {
+            if (step instanceof PlanNode.EncodedRows rows) {
+                memory.addBytes(rows.getSizeBytes());
+                taskMemoryBytes += rows.estimateJoinBytes();
+            }
+        }
+    }
+
     private void releaseResources() {
         tasks.clear();
         unsentBatches.clear();
@@ -138,16 +150,22 @@ final class ScanExecution {
             batches.add(unsentBatches.remove());
             unsentBytes -= batches.getLast().remaining();
         }
+        boolean isLast = unsentBatches.isEmpty() && tasks.stream().allMatch(ScanTask::isFinished);
         return new Page(
                 executionId,
                 pageIndex,
                 batches,
                 unsentBatches.isEmpty() ? 0 : unsentBatches.element().remaining(),
-                unsentBatches.isEmpty() && tasks.stream().allMatch(ScanTask::isFinished));
+                isLast,
+                isLast
+                        ? tasks.stream()
+                                .flatMap(task -> task.listStatistics().stream())
+                                .toList()
+                        : List.of());
     }
 
     private void scheduleDoubling(int maxPageBytes) {
-        long maxTaskCount = Math.min(workers.getThreadCount(), memory.getMaxQueryBytes() / TASK_MEMORY_BYTES);
+        long maxTaskCount = Math.min(workers.getThreadCount(), memory.getMaxQueryBytes() / taskMemoryBytes);
         if (tasks.size() >= maxTaskCount) {
             return;
         }
@@ -166,7 +184,10 @@ final class ScanExecution {
 
     private ScanTask createTask() {
         return new ScanTask(
-                request.fragment(), requireNonNull(rowGroups), new ExecutionContext(memory, this::checkOpen));
+                request.fragment(),
+                requireNonNull(rowGroups),
+                new ExecutionContext(memory, this::checkOpen),
+                environment.scheduler()::getNanoTime);
     }
 
     private void runTask(ScanTask task, int maxPageBytes) {

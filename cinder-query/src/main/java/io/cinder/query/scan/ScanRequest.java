@@ -5,6 +5,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.TrafficClass;
+import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.plan.PlanNode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -53,7 +54,14 @@ public sealed interface ScanRequest extends Message {
     /// @param executionId differs if a duplicate of [Start] ran the scan again, whose pages may hold other rows
     /// @param batches in the form of [BatchCodec]
     /// @param nextBatchBytes the size of the first batch that did not fit, or 0
-    record Page(long executionId, int pageIndex, List<ByteBuffer> batches, int nextBatchBytes, boolean last) {
+    /// @param statistics in the last page, those of the fragment's steps in preorder, task after task
+    record Page(
+            long executionId,
+            int pageIndex,
+            List<ByteBuffer> batches,
+            int nextBatchBytes,
+            boolean last,
+            List<StepStatistics> statistics) {
         public long getSizeBytes() {
             return batches.stream().mapToLong(ByteBuffer::remaining).sum();
         }

@@ -4,28 +4,35 @@ import com.google.common.base.Suppliers;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.operator.EncodedBatches;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.operator.OperatorFactory;
+import io.cinder.query.operator.StepProfile;
+import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.plan.PlanNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /// Runs a fragment over the row groups that it takes from a scan's queue. One thread at a time.
 final class ScanTask {
     private final MemoryAccount memory;
+    private final StepProfile profile;
     private final Supplier<Operator> operator;
     private Iterator<BatchCodec.Part> parts = Collections.emptyIterator();
     private boolean isFinished;
 
-    ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context) {
+    ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context, LongSupplier nanoClock) {
         memory = context.memory();
+        profile = context.profile();
         var factory = new OperatorFactory(
                 context,
+                nanoClock,
                 (scan, scanContext) ->
                         new TabletScanOperator((PlanNode.TabletScan) scan, rowGroups.openCursor(), scanContext),
                 tasks -> tasks.forEach(Runnable::run));
@@ -41,7 +48,7 @@ final class ScanTask {
         List<ByteBuffer> batches = new ArrayList<>();
         for (long sizeBytes = 0; !isFinished && sizeBytes < pageBytes; ) {
             if (parts.hasNext()) {
-                batches.add(encodePart(parts.next()));
+                batches.add(EncodedBatches.encodePart(parts.next(), memory));
                 sizeBytes += batches.getLast().remaining();
             } else {
                 ColumnBatch batch = operator.get().readBatch();
@@ -52,10 +59,7 @@ final class ScanTask {
         return batches;
     }
 
-    private ByteBuffer encodePart(BatchCodec.Part part) {
-        memory.addBytes(part.sizeBytes());
-        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(part.sizeBytes()));
-        BatchCodec.encodePart(part, output);
-        return output.flip();
+    List<StepStatistics> listStatistics() {
+        return profile.listStatistics();
     }
 }

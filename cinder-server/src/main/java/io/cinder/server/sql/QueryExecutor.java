@@ -37,8 +37,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     }
 
     private QueryResult openResult(QueryStatement statement, StatementContext context, boolean storesResult) {
-        QueryResult result =
-                startQuery((statement.explain() ? "EXPLAIN " : "") + statement.sql(), context, storesResult);
+        QueryResult result = startQuery(statement.sql(), context, storesResult);
         context.addCleanupAction(result::close);
         return result;
     }

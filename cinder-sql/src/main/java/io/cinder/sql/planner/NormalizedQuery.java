@@ -34,6 +34,10 @@ public record NormalizedQuery(
         return tokens.getFirst().matches("EXPLAIN");
     }
 
+    public boolean isAnalyze() {
+        return isExplain() && tokens.get(1).matches("ANALYZE");
+    }
+
     public boolean containsIdentifier(String name) {
         return tokens.stream()
                 .anyMatch(token -> token.isIdentifier() && token.text().equalsIgnoreCase(name));

@@ -240,7 +240,7 @@ final class QueryNormalizer {
 
     private @Nullable String rewriteSpecialSyntax(String word) {
         return switch (word) {
-            case "EXPLAIN" -> lines.isEmpty() ? "" : null;
+            case "EXPLAIN" -> lines.isEmpty() ? consumeTokens(matchesAny(1, "ANALYZE") ? 1 : 0, "") : null;
             case "NULL" ->
                 matchesAny(-1, "IS") || (matchesAny(-1, "NOT") && matchesAny(-2, "IS"))
                         ? word

@@ -33,7 +33,7 @@ public final class InsertParser {
             return new InsertStatement.ValuesSource(rows);
         }
         return new InsertStatement.QuerySource(QueryStatement.parseStatement(tokens)
-                .filter(query -> !query.explain())
+                .filter(query -> !query.isExplain())
                 .orElseThrow(() -> tokens.createError("VALUES or a query")));
     }
 

@@ -1,33 +1,47 @@
 package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.query.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// Hash aggregation.
-final class AggregateOperator implements Operator {
+/// Reduces its input to a state per group, as hash aggregation does.
+final class GroupingOperator implements Operator {
     /// A partial aggregation returns its groups at this size, which holds about 200,000 of them.
     private static final long MAX_PARTIAL_STATE_BYTES = 24 << 20;
 
     /// On a small heap it returns them sooner, so that the tasks of a scan together fit the query's memory.
     private static final int PARTIAL_STATES_PER_QUERY = 16;
 
+    interface State {
+        void addBatch(ColumnBatch batch);
+
+        /// No batch may be added afterwards.
+        ColumnBatch getResult();
+    }
+
     private final Operator input;
-    private final PlanNode.Aggregate plan;
+    private final boolean isPartial;
+    private final Function<ExecutionContext, State> createState;
     private final ExecutionContext context;
     private final long maxStateBytes;
     private ExecutionContext stateContext;
     private Operator output = EMPTY;
     private boolean isInputFinished;
 
-    AggregateOperator(Operator input, PlanNode.Aggregate plan, ExecutionContext context) {
+    /// @param isPartial whether a large state is returned, as one batch, and replaced by an empty one
+    GroupingOperator(
+            Operator input,
+            boolean isPartial,
+            ExecutionContext context,
+            Function<ExecutionContext, State> createState) {
         this.input = input;
-        this.plan = plan;
+        this.isPartial = isPartial;
+        this.createState = createState;
         this.context = context;
         stateContext = context.openChild();
-        maxStateBytes = plan.partial()
+        maxStateBytes = isPartial
                 ? Math.min(MAX_PARTIAL_STATE_BYTES, context.memory().getMaxQueryBytes() / PARTIAL_STATES_PER_QUERY)
                 : Long.MAX_VALUE;
     }
@@ -46,7 +60,7 @@ final class AggregateOperator implements Operator {
     }
 
     private Operator aggregateInput() {
-        var state = new AggregateState(plan, stateContext);
+        State state = createState.apply(stateContext);
         do {
             ColumnBatch batch = input.readBatch();
             if (batch == null) {
@@ -58,6 +72,6 @@ final class AggregateOperator implements Operator {
         ColumnBatch groups = state.getResult();
 
         // The groups of a partial aggregation are encoded next, which divides them without a copy.
-        return plan.partial() ? new ArrayDeque<>(List.of(groups))::poll : new SliceOperator(groups);
+        return isPartial ? new ArrayDeque<>(List.of(groups))::poll : new SliceOperator(groups);
     }
 }

@@ -1,0 +1,69 @@
+package io.cinder.query.plan;
+
+import io.cinder.core.schema.DataType;
+import io.cinder.query.plan.PlanNode.Gather;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.TypeRules;
+import java.util.List;
+import java.util.function.ToIntFunction;
+/// Adds [PlanNode.TopGroups] to each `GROUP BY ... ORDER BY total DESC LIMIT n` of one table.
+///
+/// @param countNodes returns the number of nodes that run a fragment
+
+public record TopGroupsPlanner(ToIntFunction<Gather> countNodes) {
+    /// Above this, replicas would omit few of their groups.
+    private static final int MAX_LIMIT = 2_000;
+
+    public PlanNode addTopGroups(PlanNode node) {
+        if (node instanceof Gather) {
+            return node;
+        }
+        List<PlanNode> inputs =
+                node.getInputs().stream().map(this::addTopGroups).toList();
+        if (node instanceof PlanNode.Sort sort && sort.limit() > 0 && sort.limit() <= MAX_LIMIT) {
+            OrderKey key = sort.keys().getFirst();
+            if (key.descending() && !key.nullsFirst()) {
+                return sort.withInputs(List.of(limitGroups(inputs.getFirst(), key.columnIndex(), (int) sort.limit())));
+            }
+        }
+        return node.withInputs(inputs);
+    }
+
+    private PlanNode limitGroups(PlanNode node, int columnIndex, int limit) {
+        if (node instanceof PlanNode.Project project) {
+            return removeIntegerCast(project.expressions().get(columnIndex)) instanceof Expression.Reference column
+                    ? project.withInputs(List.of(limitGroups(project.input(), column.columnIndex(), limit)))
+                    : node;
+        }
+        return node instanceof PlanNode.Aggregate aggregate
+                        && aggregate.input() instanceof Gather gather
+                        && isMergedSum(aggregate, columnIndex)
+                        && gather.listSteps().stream().noneMatch(PlanNode.Join.class::isInstance)
+                ? new PlanNode.TopGroups(aggregate, columnIndex, limit, countNodes.applyAsInt(gather))
+                : node;
+    }
+
+    /// The sum of BIGINT sums is a DECIMAL, which is cast back.
+    private static Expression removeIntegerCast(Expression expression) {
+        return expression instanceof Expression.Call call
+                        && call.function().equals("cast")
+                        && call.type().equals(DataType.BIGINT)
+                        && call.arguments().getFirst().type().scale() == 0
+                ? call.arguments().getFirst()
+                : expression;
+    }
+
+    /// With DISTINCT, the replicas' groups are finer than the merged ones.
+    private static boolean isMergedSum(PlanNode.Aggregate aggregate, int columnIndex) {
+        int keyCount = aggregate.keys().size();
+        if (keyCount == 0
+                || columnIndex < keyCount
+                || aggregate.aggregations().stream().anyMatch(Aggregation::distinct)) {
+            return false;
+        }
+        Aggregation call = aggregate.aggregations().get(columnIndex - keyCount);
+        return call.phase() == Aggregation.Phase.FINAL
+                && (call.kind() == Aggregation.Kind.COUNT || call.kind() == Aggregation.Kind.SUM)
+                && TypeRules.isExact(call.getType());
+    }
+}
