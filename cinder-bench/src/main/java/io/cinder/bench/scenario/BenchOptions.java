@@ -177,8 +177,9 @@ final class BenchOptions {
         checkArgument(
                 totalBytes == null
                         || scenario == Scenario.FILE_LOAD
+                        || scenario == Scenario.QUERIES
                         || (duration == null && (scenario == Scenario.STEADY || scenario == Scenario.TINY_LOADS)),
-                "--total-size applies only to the scenario file-load, and without --duration to steady and tiny-loads");
+                "--total-size applies only to the scenarios file-load and queries, and without --duration to steady and tiny-loads");
     }
 
     SalesTable.Shape getShape() {

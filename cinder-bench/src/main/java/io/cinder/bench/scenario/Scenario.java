@@ -6,6 +6,7 @@ import java.time.Duration;
 /// What a benchmark run does, and the defaults of the options that depend on it.
 enum Scenario {
     STEADY(8, 1_000_000, 32, 30),
+    QUERIES(8, 1_000_000, 32, 0),
     PAUSE_NODE(50, 64_000, 32, 20),
     SLOW_NODE(50, 64_000, 32, 20),
     KILL_NODE(50, 64_000, 32, 10),
@@ -42,6 +43,7 @@ enum Scenario {
     void run(BenchContext context) {
         switch (this) {
             case STEADY -> new SteadyScenario(context).run();
+            case QUERIES -> new QueriesScenario(context).run();
             case PAUSE_NODE -> new NodeFaultScenario(context).runPause();
             case SLOW_NODE -> new NodeFaultScenario(context).runSlowdown();
             case KILL_NODE -> new NodeFaultScenario(context).runKill();

@@ -28,7 +28,7 @@ public final class Traffic implements AutoCloseable {
     private static final int MIN_GENERATED_BYTES_PER_MILLI = 200_000;
 
     /// Dashboards connect to a few nodes, however large the cluster is.
-    private static final int MAX_QUERY_NODE_COUNT = 8;
+    public static final int MAX_QUERY_NODE_COUNT = 8;
 
     /// The largest aggregate takes seconds on a saturated machine, so only a stalled query reaches this.
     private static final Duration LONG_QUERY_TIMEOUT = Duration.ofMinutes(1);
@@ -146,6 +146,10 @@ public final class Traffic implements AutoCloseable {
     public void stop() {
         stopNanos = Math.min(stopNanos, System.nanoTime());
         streams.close();
+    }
+
+    public boolean hasFailed() {
+        return streams.hasFailed();
     }
 
     public RequestSamples getPushes() {
