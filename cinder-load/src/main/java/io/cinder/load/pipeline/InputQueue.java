@@ -28,6 +28,8 @@ public final class InputQueue {
     private long addedBytes;
     private long takenBytes;
     private long lastAddNanos;
+    private long requestNanos;
+    private long completedWaitNanos;
     private @Nullable Runnable onAvailable;
     private boolean paused = true;
     private boolean ended;
@@ -79,6 +81,11 @@ public final class InputQueue {
         return addedBytes > 0 && scheduler.getNanoTime() - lastAddNanos < interval.toNanos();
     }
 
+    /// Returns how long the pipeline has waited for the producer so far.
+    public synchronized long getWaitNanos() {
+        return completedWaitNanos + (onAvailable == null ? 0 : scheduler.getNanoTime() - requestNanos);
+    }
+
     public OptionalLong getDeclaredBytes() {
         return declaredBytes;
     }
@@ -96,7 +103,7 @@ public final class InputQueue {
         synchronized (this) {
             requestedBytes = sizeBytes;
             isAvailable = isRequestSatisfied();
-            onAvailable = isAvailable ? null : callback;
+            setCallback(isAvailable ? null : callback);
             mustResume = paused && !isAvailable;
             paused &= isAvailable;
         }
@@ -134,9 +141,15 @@ public final class InputQueue {
     /// Releases the queued bytes, and any that arrive later.
     synchronized void close() {
         closed = true;
-        onAvailable = null;
+        setCallback(null);
         fragments.forEach(fragment -> fragment.onRelease().run());
         fragments.clear();
+    }
+
+    private void setCallback(@Nullable Runnable callback) {
+        completedWaitNanos = getWaitNanos();
+        requestNanos = scheduler.getNanoTime();
+        onAvailable = callback;
     }
 
     private boolean isRequestSatisfied() {
@@ -146,7 +159,7 @@ public final class InputQueue {
     private void notifyConsumer() {
         if (onAvailable != null && isRequestSatisfied()) {
             scheduler.execute(onAvailable);
-            onAvailable = null;
+            setCallback(null);
         }
     }
 }

@@ -41,11 +41,13 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
     final Scheduler scheduler;
     final PushRequest request;
     final LoadPipeline pipeline;
+    private final InputQueue body;
     private final RowCounters counters;
     private final Map<Phase, Duration> phaseTimes = new EnumMap<>(Phase.class);
     private final CompletableFuture<PushReport> result = new CompletableFuture<>();
     private Phase phase = Phase.BEGIN;
     private long phaseStartNanos;
+    private long readNanos;
     private Cancellable timeoutTimer = () -> {};
     private @Nullable LoadTransaction transaction;
     private long inputBytes;
@@ -54,6 +56,7 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
         this.loader = loader;
         this.scheduler = loader.node().environment().scheduler();
         this.request = request;
+        this.body = body;
         this.pipeline = loader.pipelines()
                 .createPipeline(
                         request.toFlowKey(body.getDeclaredBytes()),
@@ -170,7 +173,10 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
         enterPhase(Phase.ENDED);
         cancelTimeout();
         var timings = new PushReport.Timings(
-                getPhaseTime(Phase.BEGIN), getPhaseTime(Phase.WRITE), getPhaseTime(Phase.COMMIT));
+                getPhaseTime(Phase.BEGIN),
+                Duration.ofNanos(readNanos),
+                getPhaseTime(Phase.WRITE),
+                getPhaseTime(Phase.COMMIT));
         result.complete(new PushReport(
                 outcome,
                 transaction == null ? null : transaction.getId(),
@@ -182,7 +188,9 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
     private void enterPhase(Phase nextPhase) {
         if (nextPhase.compareTo(phase) > 0) {
             long nowNanos = scheduler.getNanoTime();
-            phaseTimes.put(phase, Duration.ofNanos(nowNanos - phaseStartNanos));
+            long phaseReadNanos = Math.min(body.getWaitNanos() - readNanos, nowNanos - phaseStartNanos);
+            readNanos += phaseReadNanos;
+            phaseTimes.put(phase, Duration.ofNanos(nowNanos - phaseStartNanos - phaseReadNanos));
             phaseStartNanos = nowNanos;
             phase = nextPhase;
         }

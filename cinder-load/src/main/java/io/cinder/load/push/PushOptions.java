@@ -9,6 +9,7 @@ import io.cinder.protocol.twophase.PrepareTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The options of a push.
@@ -28,15 +29,13 @@ public record PushOptions(
     /// The client of a prepared transaction has discarded its rows, so an expiry would lose them.
     private static final Duration DEFAULT_PREPARED_TIMEOUT = PrepareTransaction.NO_TIMEOUT;
 
-    /// A Doris or StarRocks option that Cinder lacks. It is refused, so that no client relies on its effect. Options
-    /// that only tune resources or diagnostics, such as `exec_mem_limit`, change no result and are ignored.
+    /// A Doris or StarRocks option that Cinder lacks. It is refused, so that no client relies on its effect.
     ///
     /// @param neutralValue the value that asks for what Cinder does anyway
     private record UnsupportedOption(String name, String neutralValue) {}
 
     private static final List<UnsupportedOption> UNSUPPORTED_OPTIONS = List.of(
             new UnsupportedOption("transaction_type", ""),
-            new UnsupportedOption("enable_merge_commit", "false"),
             new UnsupportedOption("temporary_partitions", ""),
             new UnsupportedOption("negative", "false"),
             new UnsupportedOption("merge_type", "append"),
@@ -47,8 +46,25 @@ public record PushOptions(
             new UnsupportedOption("partial_update", "false"),
             new UnsupportedOption("unique_key_update_mode", ""),
             new UnsupportedOption("sql", ""),
-            new UnsupportedOption("group_commit", "off_mode"),
             new UnsupportedOption("partial_update_mode", ""));
+
+    /// Doris and StarRocks options that only tune resources, batching or diagnostics, and change no result.
+    private static final List<String> TUNING_OPTIONS = List.of(
+            "enable_merge_commit",
+            "enable_profile",
+            "exec_mem_limit",
+            "group_commit",
+            "load_dop",
+            "load_mem_limit",
+            "load_stream_per_node",
+            "load_to_single_tablet",
+            "log_rejected_record_num",
+            "memtable_on_sink_node",
+            "merge_commit_async",
+            "merge_commit_interval_ms",
+            "merge_commit_parallel",
+            "send_batch_parallelism",
+            "transmission_compression_type");
 
     public PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
         this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT, null);
@@ -77,6 +93,10 @@ public record PushOptions(
                 throw createUnsupportedError(option.name(), value);
             }
         }
+    }
+
+    public static List<String> listIgnoredOptions(Predicate<String> hasHeader) {
+        return TUNING_OPTIONS.stream().filter(hasHeader).toList();
     }
 
     public static Duration readTimeout(OptionReader headers) {

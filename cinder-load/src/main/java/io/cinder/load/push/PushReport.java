@@ -19,13 +19,14 @@ public record PushReport(
         LoadCounters counters,
         List<RejectedRow> rejectedRows,
         Timings timings) {
-    /// Consecutive phases. A phase that did not run takes no time.
+    /// Disjoint parts of the push's duration.
     ///
     /// @param begin admission, and the begin entry
-    /// @param write receiving, encoding and replicating the rest of the body
-    public record Timings(Duration begin, Duration write, Duration commit) {
+    /// @param read waiting for the client's bytes
+    /// @param write encoding and replicating, while the push was not waiting for the client
+    public record Timings(Duration begin, Duration read, Duration write, Duration commit) {
         public Duration getTotal() {
-            return begin.plus(write).plus(commit);
+            return begin.plus(read).plus(write).plus(commit);
         }
     }
 
@@ -36,6 +37,6 @@ public record PushReport(
                 null,
                 LoadCounters.ZERO,
                 List.of(),
-                new Timings(Duration.ZERO, Duration.ZERO, Duration.ZERO));
+                new Timings(Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO));
     }
 }

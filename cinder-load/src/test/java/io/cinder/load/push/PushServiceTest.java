@@ -28,6 +28,22 @@ class PushServiceTest extends PushTestBase {
     }
 
     @Test
+    void reportsWaitsForClientAndForReplicasSeparately() {
+        var sync = new CompletableFuture<Empty>();
+        replicas.forEach(replica -> replica.sync = sync);
+        SimulatedUpload upload = createUpload(3, SMALL_BODY).stallAt(SMALL_BODY.length / 2);
+        simulation.schedule(Duration.ofMillis(800), upload::sendRest);
+        simulation.schedule(Duration.ofSeconds(1), () -> sync.complete(Empty.INSTANCE));
+
+        PushReport.Timings timings =
+                simulation.await(startPush(3, "label", upload)).timings();
+
+        assertThat(timings.read().toMillis()).isBetween(750L, 810L);
+        assertThat(timings.write().toMillis()).isBetween(190L, 250L);
+        assertThat(timings.getTotal().toMillis()).isBetween(1_000L, 1_050L);
+    }
+
+    @Test
     void commitsEveryRowOnMajorityWhenFramesAreLostAndDuplicated() {
         replicas.get(2).sync = new CompletableFuture<>();
         simulation.getNetwork().setLossProbability(0.1);

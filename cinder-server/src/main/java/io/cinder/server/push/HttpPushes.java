@@ -100,6 +100,8 @@ public final class HttpPushes {
             boolean isTwoPhase,
             Function<InputQueue, CompletableFuture<PushReport>> push,
             BiConsumer<PushOutcome, Map<String, Object>> responder) {
+        List<String> ignoredOptions =
+                PushOptions.listIgnoredOptions(name -> exchange.findHeader(name).isPresent());
         var body = new RequestBody(exchange, pushes);
         // A client that waits for `100 Continue` gets it on admission, so a refusal saves it the upload.
         if (exchange.findHeader("expect").isEmpty()
@@ -113,6 +115,9 @@ public final class HttpPushes {
             if (!report.rejectedRows().isEmpty()) {
                 fields.put(
                         "ErrorURL", exchange.getBaseUrl() + RejectedRowLog.formatTarget(request.databaseName(), label));
+            }
+            if (!ignoredOptions.isEmpty()) {
+                fields.put("Warning", "These have no effect: " + String.join(", ", ignoredOptions));
             }
             responder.accept(report.outcome(), fields);
         });

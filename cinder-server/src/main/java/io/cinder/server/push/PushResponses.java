@@ -124,12 +124,12 @@ final class PushResponses {
         return state == LabelState.PREPARED ? "PRECOMMITTED" : state.name();
     }
 
-    /// Reading and writing overlap, so they report the same phase. Cinder has no planning phase.
+    /// Cinder has no planning phase.
     private static void addTimings(Map<String, Object> fields, PushReport.Timings timings) {
         fields.put("LoadTimeMs", timings.getTotal().toMillis());
         fields.put("BeginTxnTimeMs", timings.begin().toMillis());
         fields.put("StreamLoadPutTimeMs", 0);
-        fields.put("ReadDataTimeMs", timings.write().toMillis());
+        fields.put("ReadDataTimeMs", timings.read().toMillis());
         fields.put("WriteDataTimeMs", timings.write().toMillis());
         fields.put("CommitAndPublishTimeMs", timings.commit().toMillis());
     }

@@ -81,8 +81,9 @@ class PushRequestTest {
                 .startsWith("HTTP/1.1 400")
                 .contains("needs either Content-Length");
 
-        assertThat(sendAndCloseOutput(push.target(), "memtable_on_sink_node: false\r\nContent-Length: 5\r\n\r\n1,,,\n"))
-                .contains("\"Status\":\"Success\"");
+        assertThat(sendAndCloseOutput(
+                        push.target(), "group_commit: async_mode\r\nload_dop: 2\r\nContent-Length: 5\r\n\r\n1,,,\n"))
+                .contains("\"Status\":\"Success\"", "no effect: group_commit, load_dop");
     }
 
     private String sendAndCloseOutput(String target, String headersAndBody) throws IOException {
