@@ -11,6 +11,9 @@ public interface QueryResult extends AutoCloseable {
     /// Returns the log index of the snapshot, or 0 if the query reads no stored table.
     long getSnapshotIndex();
 
+    /// Returns the usage of this node and of finished scans. Any thread may call this.
+    QueryUsage getUsage();
+
     /// Blocks for the next rows, which are read-only and valid until the next call. Returns null after the last row.
     /// Any call can fail with a `CinderException`.
     @Nullable

@@ -1,10 +1,12 @@
 package io.cinder.query;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.Values;
+import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryConfig;
@@ -120,7 +122,13 @@ final class SimulatedQueryCluster {
                 simulated.memory());
         registries.add(new PrometheusRegistry());
         return new DistributedQueryEngine(
-                new NodeContext(environment, null, process.getRpc(), null, tables, clusterEpoch),
+                new NodeContext(
+                        environment,
+                        new NodeIncarnation(new NodeId(0), 1),
+                        process.getRpc(),
+                        null,
+                        tables,
+                        clusterEpoch),
                 tables,
                 config,
                 registries.getLast());

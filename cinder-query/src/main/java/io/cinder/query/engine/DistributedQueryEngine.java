@@ -20,9 +20,11 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.CpuMeter;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
+import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.SystemTable;
 import io.cinder.query.memory.MemoryAccount;
@@ -55,7 +57,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -64,6 +66,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Plans each query, takes its snapshot and starts it. Create it on the event loop; then it is thread-safe.
 public final class DistributedQueryEngine implements QueryEngine {
+    /// The higher bits of a query ID are the ID of its node.
+    private static final int QUERY_COUNTER_BITS = 40;
+
     private static final String WARM_UP_QUERY =
             "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
 
@@ -77,6 +82,8 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final QueryMemoryPool memoryPool;
     private final QueryAdmission admission;
     private final ScanRouter router;
+    private final ScanService scans;
+    private final AtomicLong lastQueryId;
     private final AsOfResolver asOfResolver;
     private final Histogram durations;
     private final SystemTableRegistry systemTables = new SystemTableRegistry();
@@ -95,8 +102,9 @@ public final class DistributedQueryEngine implements QueryEngine {
                 config.maxQueryMemoryBytes());
         admission = new QueryAdmission(config, memoryPool);
         router = new ScanRouter(node, config.routing(), registry);
-        new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry)
-                .registerHandlers(node.rpc());
+        scans = new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry);
+        scans.registerHandlers(node.rpc());
+        lastQueryId = new AtomicLong((long) node.incarnation().nodeId().value() << QUERY_COUNTER_BITS);
         durations = Histogram.builder()
                 .name("cinder_query_duration_seconds")
                 .help("Time from planning until the result is closed")
@@ -128,6 +136,11 @@ public final class DistributedQueryEngine implements QueryEngine {
         return router;
     }
 
+    /// Returns the usage of each scan that runs on this node. Call this on the event loop.
+    public List<QueryUsage> listScanUsage() {
+        return scans.listUsage();
+    }
+
     public RemovedRowFinder getRemovedRowFinder() {
         return new RemovedRowScanner(memoryPool);
     }
@@ -139,14 +152,15 @@ public final class DistributedQueryEngine implements QueryEngine {
 
     @Override
     public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
-        var deadline = new QueryDeadline(environment.scheduler(), session);
+        var cpuMeter = new CpuMeter(lastQueryId.incrementAndGet(), environment.scheduler()::getNanoTime);
+        var deadline = new QueryDeadline(environment.scheduler(), session, cpuMeter);
         admission.acquirePermit(deadline);
         var resources = new QueryResources(deadline, memoryPool.openAccount("a query"));
         resources.addCleanupAction(admission::releasePermit);
         resources.addCleanupAction(() ->
                 durations.observe(Unit.nanosToSeconds(deadline.getElapsedTime().toNanos())));
         try {
-            return startQuery(NormalizedQuery.of(sql, parameters), session, resources);
+            return cpuMeter.measureWork(() -> startQuery(NormalizedQuery.of(sql, parameters), session, resources));
         } catch (RuntimeException | Error failure) {
             resources.close();
             throw failure;
@@ -181,7 +195,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                     }
                     return systemTables.openTable((PlanNode.SystemScan) source, session);
                 },
-                tasks -> deadline.awaitResult(runOnWorkers(tasks)));
+                tasks -> deadline.awaitResult(runOnWorkers(tasks, deadline.getCpuMeter())));
         if (query.isExplain()) {
             var explainer =
                     new PlanExplainer(gather -> selectTablets.apply(gather).size());
@@ -249,11 +263,18 @@ public final class DistributedQueryEngine implements QueryEngine {
         return new CatalogPlan(catalog, plan);
     }
 
-    private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks) {
+    private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks, CpuMeter cpuMeter) {
         return Futures.callOnEventLoop(
                 environment.scheduler(),
                 () -> Futures.allOf(tasks.stream()
-                        .map(task -> environment.workers().submit(WorkClass.QUERY, Executors.callable(task, true)))
+                        .map(task -> environment
+                                .workers()
+                                .submit(
+                                        WorkClass.QUERY,
+                                        () -> cpuMeter.measureWork(() -> {
+                                            task.run();
+                                            return true;
+                                        })))
                         .toList()));
     }
 

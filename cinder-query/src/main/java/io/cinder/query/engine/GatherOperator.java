@@ -45,7 +45,7 @@ final class GatherOperator implements Operator {
         this.batchMemory = memory.openChild();
         Duration timeout = deadline.checkActive();
         this.scan = CompletableFuture.supplyAsync(
-                () -> router.startScan(gather.fragment(), targets, timeout, memory), scheduler);
+                () -> router.startScan(gather.fragment(), targets, timeout, memory, deadline.getCpuMeter()), scheduler);
     }
 
     @Override

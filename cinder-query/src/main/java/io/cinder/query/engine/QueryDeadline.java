@@ -3,6 +3,7 @@ package io.cinder.query.engine;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.query.CpuMeter;
 import io.cinder.query.QuerySession;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,14 +19,20 @@ final class QueryDeadline {
 
     private final Scheduler scheduler;
     private final QuerySession session;
+    private final CpuMeter cpuMeter;
     private final long startNanos;
     private long sliceStartNanos;
 
-    QueryDeadline(Scheduler scheduler, QuerySession session) {
+    QueryDeadline(Scheduler scheduler, QuerySession session, CpuMeter cpuMeter) {
+        this.cpuMeter = cpuMeter;
         this.scheduler = scheduler;
         this.session = session;
         this.startNanos = scheduler.getNanoTime();
         this.sliceStartNanos = startNanos;
+    }
+
+    CpuMeter getCpuMeter() {
+        return cpuMeter;
     }
 
     Duration getElapsedTime() {
@@ -57,6 +64,10 @@ final class QueryDeadline {
     }
 
     <T> T awaitResult(CompletableFuture<T> future) {
+        return cpuMeter.excludeWait(() -> pollResult(future));
+    }
+
+    private <T> T pollResult(CompletableFuture<T> future) {
         while (true) {
             try {
                 return future.get(CANCELLATION_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);

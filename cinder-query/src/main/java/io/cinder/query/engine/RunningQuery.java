@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.query.QueryResult;
+import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.Operator;
@@ -45,7 +46,19 @@ final class RunningQuery implements QueryResult {
     }
 
     @Override
+    public QueryUsage getUsage() {
+        return resources
+                .getDeadline()
+                .getCpuMeter()
+                .getUsage(resources.getMemory().getUsedBytes());
+    }
+
+    @Override
     public @Nullable ColumnBatch readBatch() {
+        return resources.getDeadline().getCpuMeter().<@Nullable ColumnBatch>measureWork(this::computeBatch);
+    }
+
+    private @Nullable ColumnBatch computeBatch() {
         checkState(!isClosed, "The result is closed");
         if (root == null) {
             root = createRoot.get();

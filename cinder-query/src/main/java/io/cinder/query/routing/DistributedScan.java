@@ -11,6 +11,7 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.query.CpuMeter;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.plan.PlanNode;
@@ -58,6 +59,7 @@ public final class DistributedScan {
     private final Scheduler scheduler;
     private final RoutingConfig config;
     private final MemoryAccount memory;
+    private final CpuMeter cpuMeter;
     private final PlanNode fragment;
     private final long deadlineNanos;
     private final HedgedAttempts<ScanAttempt> attempts;
@@ -79,6 +81,7 @@ public final class DistributedScan {
             Environment environment,
             RoutingConfig config,
             MemoryAccount memory,
+            CpuMeter cpuMeter,
             PlanNode fragment,
             Duration timeout) {
         this.router = router;
@@ -87,6 +90,7 @@ public final class DistributedScan {
         this.attempts = new HedgedAttempts<>(scheduler);
         this.config = config;
         this.memory = memory;
+        this.cpuMeter = cpuMeter;
         this.fragment = fragment;
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
@@ -156,7 +160,8 @@ public final class DistributedScan {
                 fragment,
                 versions,
                 getRemainingTime(),
-                Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount));
+                Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount),
+                cpuMeter.getQueryId());
         var attempt =
                 new ScanAttempt(new RemoteScan(router, scheduler, nodeId, request, config.windowBytes()), assigned);
 
@@ -186,6 +191,7 @@ public final class DistributedScan {
         }
         return attempt.scan().requestPage().thenAccept(page -> {
             attempt.scan().addPage(page);
+            cpuMeter.addNanos(page.cpuNanos());
             updateMemoryUsage();
         });
     }

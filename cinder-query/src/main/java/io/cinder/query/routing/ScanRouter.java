@@ -9,6 +9,7 @@ import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.query.CpuMeter;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest;
@@ -54,8 +55,8 @@ public final class ScanRouter {
     ///
     /// @param memory the account of the query, to which requested and received pages are charged
     public DistributedScan startScan(
-            PlanNode fragment, List<ScanTarget> targets, Duration timeout, MemoryAccount memory) {
-        var scan = new DistributedScan(this, environment, config, memory.openChild(), fragment, timeout);
+            PlanNode fragment, List<ScanTarget> targets, Duration timeout, MemoryAccount memory, CpuMeter cpuMeter) {
+        var scan = new DistributedScan(this, environment, config, memory.openChild(), cpuMeter, fragment, timeout);
         hedgeBudget.recordScan(environment.scheduler().getNanoTime());
         slowStart.recordScan(environment.scheduler().getNanoTime());
         scan.start(targets);

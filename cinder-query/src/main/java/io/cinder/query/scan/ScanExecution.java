@@ -7,6 +7,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.query.CpuMeter;
+import io.cinder.query.QueryUsage;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.plan.PlanNode;
@@ -41,6 +43,7 @@ final class ScanExecution {
     private final ScanWorkers workers;
     private final ScanRequest.Start request;
     private final MemoryAccount memory;
+    private final CpuMeter cpuMeter;
     private final long executionId;
     private final List<OpenTablet> tablets = new ArrayList<>();
     private final List<ScanTask> tasks = new ArrayList<>();
@@ -64,6 +67,7 @@ final class ScanExecution {
         this.workers = workers;
         this.request = request;
         this.memory = memory;
+        this.cpuMeter = new CpuMeter(request.queryId(), environment.scheduler()::getNanoTime);
         this.executionId = environment.random().nextLong();
     }
 
@@ -83,6 +87,10 @@ final class ScanExecution {
                     return computePage(request.maxPageBytes());
                 });
         return currentPage;
+    }
+
+    QueryUsage getUsage() {
+        return cpuMeter.getUsage(memory.getUsedBytes());
     }
 
     long getExecutionId() {
@@ -161,7 +169,8 @@ final class ScanExecution {
                         ? tasks.stream()
                                 .flatMap(task -> task.listStatistics().stream())
                                 .toList()
-                        : List.of());
+                        : List.of(),
+                isLast ? getUsage().cpuNanos() : 0);
     }
 
     private void scheduleDoubling(int maxPageBytes) {
@@ -191,10 +200,11 @@ final class ScanExecution {
     }
 
     private void runTask(ScanTask task, int maxPageBytes) {
-        taskRuns.add(workers.submitTask(() -> task.readBatches(maxPageBytes)).thenAccept(batches -> {
-            unsentBatches.addAll(batches);
-            batches.forEach(batch -> unsentBytes += batch.remaining());
-        }));
+        taskRuns.add(workers.submitTask(() -> cpuMeter.measureWork(() -> task.readBatches(maxPageBytes)))
+                .thenAccept(batches -> {
+                    unsentBatches.addAll(batches);
+                    batches.forEach(batch -> unsentBytes += batch.remaining());
+                }));
     }
 
     /// Also waits for the tasks that are added meanwhile.

@@ -36,7 +36,8 @@ public sealed interface ScanRequest extends Message {
             PlanNode fragment,
             List<TabletVersion> tablets,
             Duration timeout,
-            int maxPageBytes)
+            int maxPageBytes,
+            long queryId)
             implements ScanRequest, Request<Page> {}
 
     @TypeId(451)
@@ -55,13 +56,15 @@ public sealed interface ScanRequest extends Message {
     /// @param batches in the form of [BatchCodec]
     /// @param nextBatchBytes the size of the first batch that did not fit, or 0
     /// @param statistics in the last page, those of the fragment's steps in preorder, task after task
+    /// @param cpuNanos in the last page, that of the whole scan
     record Page(
             long executionId,
             int pageIndex,
             List<ByteBuffer> batches,
             int nextBatchBytes,
             boolean last,
-            List<StepStatistics> statistics) {
+            List<StepStatistics> statistics,
+            long cpuNanos) {
         public long getSizeBytes() {
             return batches.stream().mapToLong(ByteBuffer::remaining).sum();
         }

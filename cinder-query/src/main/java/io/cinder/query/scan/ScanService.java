@@ -7,6 +7,7 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.query.QueryUsage;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
@@ -15,6 +16,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -72,6 +74,10 @@ public final class ScanService {
         rpc.registerHandler(ScanRequest.Continue.class, this::continueScan);
         rpc.registerReceiver(ScanRequest.Close.class, (_, message) -> closeScan(message.scanId()));
         rpc.registerReceiver(ScanRequest.Renew.class, (_, message) -> renewLease(message.scanId()));
+    }
+
+    public List<QueryUsage> listUsage() {
+        return scans.values().stream().map(scan -> scan.execution().getUsage()).toList();
     }
 
     private CompletableFuture<Page> startScan(ScanRequest.Start request) {

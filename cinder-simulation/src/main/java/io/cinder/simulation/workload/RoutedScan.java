@@ -7,6 +7,7 @@ import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.query.CpuMeter;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
@@ -36,7 +37,8 @@ final class RoutedScan {
                         plan,
                         TabletSelector.selectTablets(table, plan, replicaNumber),
                         TIMEOUT,
-                        new QueryMemoryPool(pool, pool.getLimitBytes()).openAccount("a routed scan"));
+                        new QueryMemoryPool(pool, pool.getLimitBytes()).openAccount("a routed scan"),
+                        new CpuMeter(0, () -> 0));
         return readPages(scan, schema, new ArrayList<>()).whenComplete((_, _) -> scan.close());
     }
 
