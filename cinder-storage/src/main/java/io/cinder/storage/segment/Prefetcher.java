@@ -52,6 +52,14 @@ final class Prefetcher {
         sum += total;
     }
 
+    void prefetchElements(long[] words, int[] indexes, int count) {
+        long total = 0;
+        for (int index = 0; index < count; index++) {
+            total += words[indexes[index]];
+        }
+        sum += total;
+    }
+
     void prefetchWords(long[] words, int count) {
         long total = 0;
         for (int index = 0; index < count; index += CACHE_LINE_BYTES / Long.BYTES) {
