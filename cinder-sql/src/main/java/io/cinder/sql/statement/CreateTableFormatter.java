@@ -5,13 +5,13 @@ import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /// Writes the `CREATE TABLE` statement that reproduces a table.
 public final class CreateTableFormatter {
@@ -19,17 +19,20 @@ public final class CreateTableFormatter {
 
     /// @param properties including the entries of [TableComments]
     public static String formatStatement(String tableName, TableSchema schema, Map<String, String> properties) {
-        var lines = new StringJoiner("\n");
-        lines.add("CREATE TABLE " + SqlText.quoteIdentifier(tableName) + " "
-                + formatBlock(schema.columns().stream().map(column -> formatColumn(column, properties))));
-        lines.add("DUPLICATE KEY " + formatColumnNames(schema, schema.sortColumnIds()));
+        // SQLAlchemy warns about every line after the one that closes the column list.
+        var clauses = new StringJoiner(" ");
+        clauses.add("CREATE TABLE " + SqlText.quoteIdentifier(tableName) + " "
+                + schema.columns().stream()
+                        .map(column -> formatColumn(column, properties))
+                        .collect(Collectors.joining(",\n  ", "(\n  ", "\n)")));
+        clauses.add("DUPLICATE KEY " + formatColumnNames(schema, schema.sortColumnIds()));
         String comment = properties.get(TableComments.TABLE_KEY);
         if (comment != null) {
-            lines.add("COMMENT " + SqlText.quoteString(comment));
+            clauses.add("COMMENT " + SqlText.quoteString(comment));
         }
         Partitioning partitioning = schema.partitioning();
         if (partitioning != null) {
-            lines.add("PARTITION BY date_trunc('%s', %s)"
+            clauses.add("PARTITION BY date_trunc('%s', %s)"
                     .formatted(
                             partitioning.unit().name().toLowerCase(Locale.ROOT),
                             formatColumnName(schema, partitioning.columnId())));
@@ -37,18 +40,15 @@ public final class CreateTableFormatter {
         String distribution = schema.hashColumnIds().isEmpty()
                 ? "RANDOM"
                 : "HASH " + formatColumnNames(schema, schema.hashColumnIds());
-        lines.add("DISTRIBUTED BY " + distribution + " BUCKETS " + schema.bucketCount());
-        lines.add("PROPERTIES "
-                + formatBlock(new TreeMap<>(properties)
+        clauses.add("DISTRIBUTED BY " + distribution + " BUCKETS " + schema.bucketCount());
+        clauses.add("PROPERTIES "
+                + new TreeMap<>(properties)
                         .entrySet().stream()
                                 .filter(property -> !TableComments.isCommentKey(property.getKey()))
                                 .map(property -> SqlText.quoteString(property.getKey()) + " = "
-                                        + SqlText.quoteString(property.getValue()))));
-        return lines.toString();
-    }
-
-    private static String formatBlock(Stream<String> elements) {
-        return elements.collect(Collectors.joining(",\n  ", "(\n  ", "\n)"));
+                                        + SqlText.quoteString(property.getValue()))
+                                .collect(Collectors.joining(", ", "(", ")")));
+        return clauses.toString();
     }
 
     private static String formatColumn(Column column, Map<String, String> properties) {
@@ -56,7 +56,9 @@ public final class CreateTableFormatter {
         String comment = properties.get(TableComments.getColumnKey(column.id()));
         // SQLAlchemy's reflection knows only MySQL's lowercase type names.
         return SqlText.quoteIdentifier(column.name()) + " "
-                + column.type().toString().toLowerCase(Locale.ROOT)
+                + (column.type().kind() == TypeKind.STRING
+                        ? "text"
+                        : column.type().toString().toLowerCase(Locale.ROOT))
                 + (column.nullable() ? "" : " NOT NULL")
                 + (defaultValue == null
                         ? ""

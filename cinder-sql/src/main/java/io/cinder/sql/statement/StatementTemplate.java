@@ -2,9 +2,12 @@ package io.cinder.sql.statement;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.DoubleMath;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// A statement with `?` parameter markers. Immutable.
@@ -15,12 +18,27 @@ public final class StatementTemplate {
     private final String sql;
     private final int[] markerOffsets;
 
+    /// The indexes of the parameters of `LIMIT` and `OFFSET`.
+    private final BitSet rowCountParameters = new BitSet();
+
     public StatementTemplate(String sql) {
         this.sql = sql;
-        this.markerOffsets = SqlTokenizer.tokenize(sql).stream()
-                .filter(token -> token.matches("?"))
-                .mapToInt(Token::startOffset)
+        List<Token> tokens = SqlTokenizer.tokenize(sql);
+        int[] markerIndexes = IntStream.range(0, tokens.size())
+                .filter(index -> tokens.get(index).matches("?"))
                 .toArray();
+        this.markerOffsets = IntStream.of(markerIndexes)
+                .map(index -> tokens.get(index).startOffset())
+                .toArray();
+        IntStream.range(0, markerIndexes.length)
+                .filter(index -> isRowCount(tokens, markerIndexes[index]))
+                .forEach(rowCountParameters::set);
+    }
+
+    private static boolean isRowCount(List<Token> tokens, int index) {
+        boolean followsComma = index > 0 && tokens.get(index - 1).matches(",");
+        Token keyword = tokens.get(Math.max(0, index - (followsComma ? 3 : 1)));
+        return keyword.matches("LIMIT") || keyword.matches("OFFSET");
     }
 
     public int getParameterCount() {
@@ -39,12 +57,8 @@ public final class StatementTemplate {
             return Optional.empty();
         }
         List<@Nullable Object> values = new ArrayList<>();
-        for (int index = 1; index < tokens.size(); index++) {
-            if (tokens.get(index).matches("?")) {
-                Token keyword =
-                        tokens.get(Math.max(0, index - (tokens.get(index - 1).matches(",") ? 3 : 1)));
-                values.add(keyword.matches("LIMIT") || keyword.matches("OFFSET") ? 0 : null);
-            }
+        for (int index = 0; index < markerOffsets.length; index++) {
+            values.add(rowCountParameters.get(index) ? 0 : null);
         }
         return Optional.of(bindParameters(values));
     }
@@ -61,9 +75,18 @@ public final class StatementTemplate {
         for (int index = 0; index < markerOffsets.length; index++) {
             // The spaces keep a literal from merging with an adjacent token.
             bound.append(sql, offset, markerOffsets[index]);
-            bound.append(' ').append(SqlText.formatLiteral(values.get(index))).append(' ');
+            bound.append(' ').append(formatParameter(index, values.get(index))).append(' ');
             offset = markerOffsets[index] + 1;
         }
         return bound.append(sql, offset, sql.length()).toString();
+    }
+
+    private String formatParameter(int index, @Nullable Object value) {
+        // JavaScript drivers send every number as a DOUBLE.
+        return rowCountParameters.get(index)
+                        && value instanceof Double number
+                        && DoubleMath.isMathematicalInteger(number)
+                ? SqlText.formatLiteral(number.longValue())
+                : SqlText.formatLiteral(value);
     }
 }

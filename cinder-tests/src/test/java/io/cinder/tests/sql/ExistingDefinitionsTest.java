@@ -134,6 +134,8 @@ class ExistingDefinitionsTest {
         assertThat(cluster.queryRows(
                         database, "SELECT note, COUNT(*) FROM t WHERE loaded_on = DATE(loaded_at) GROUP BY 1"))
                 .containsExactly("CURRENT_DATE|4");
+        assertThat(cluster.queryRows(database, "SHOW CREATE TABLE t").getFirst())
+                .contains("`note` text DEFAULT 'CURRENT_DATE'\n) DUPLICATE KEY");
         assertThatThrownBy(() -> cluster.getClient()
                         .executeStatement(database, "ALTER TABLE t ADD COLUMN later DATETIME DEFAULT NOW()"))
                 .hasMessageContaining("existing rows need a constant");

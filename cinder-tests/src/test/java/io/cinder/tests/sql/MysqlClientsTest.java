@@ -184,6 +184,18 @@ class MysqlClientsTest {
     }
 
     @Test
+    void bindsWholeDoubleAsRowCount() throws SQLException {
+        try (Connection connection = JdbcDriver.MYSQL_BINARY.connect(cluster, database);
+                PreparedStatement statement =
+                        connection.prepareStatement("SELECT id FROM samples ORDER BY id LIMIT ?, ?")) {
+            statement.setDouble(1, 1);
+            statement.setDouble(2, 5);
+
+            assertThat(readRows(statement.executeQuery(), "id")).containsExactly("2");
+        }
+    }
+
+    @Test
     void logsInWithoutTheNativePasswordPlugin() throws SQLException {
         String target = database
                 + "?defaultAuthenticationPlugin=caching_sha2_password&disabledAuthenticationPlugins=mysql_native_password";
