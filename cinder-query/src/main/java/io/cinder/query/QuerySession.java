@@ -1,5 +1,7 @@
 package io.cinder.query;
 
+import io.cinder.core.schema.ViewDefinition;
+import io.cinder.sql.planner.SessionValues;
 import java.time.Duration;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +20,14 @@ public record QuerySession(
         @Nullable Integer replicaNumber,
         Duration timeout,
         AccessCheck accessCheck,
+        SessionValues values,
         QueryCancellation cancellation,
         boolean storesResult) {
 
     /// Authorizes each stored table of a query. System tables filter their own rows.
     @FunctionalInterface
     public interface AccessCheck {
-        /// Throws `ACCESS_DENIED` unless the user may read the table.
-        void checkSelect(String databaseName, String tableName);
+        /// Throws `ACCESS_DENIED` unless the definer of `view`, or without one the user, may read the table.
+        void checkSelect(String databaseName, String tableName, @Nullable ViewDefinition view);
     }
 }

@@ -9,9 +9,12 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.sql.planner.LogicalPlanner;
-import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
+import io.cinder.sql.planner.QueryEnvironment;
+import io.cinder.sql.planner.QueryParser;
 import io.cinder.sql.planner.SourceTable;
+import io.cinder.sql.statement.TokenCursor;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -68,7 +71,7 @@ class PlanningLimitsTest {
 
     @Test
     void stopsPlanningWhenTheDeadlinePasses() {
-        NormalizedQuery query = NormalizedQuery.of(chainQueries(22, SELF_UNION), List.of());
+        var tokens = new TokenCursor(chainQueries(22, SELF_UNION));
         var tables = List.of(new SourceTable("db", "t0", List.of(new Column(0, "id", DataType.INT, true))));
         var checkCount = new AtomicInteger();
         Runnable checkActive = () -> {
@@ -76,9 +79,10 @@ class PlanningLimitsTest {
                 throw new CinderException(ErrorCode.TIMEOUT, "The deadline has passed");
             }
         };
-        var budget = new PlanningBudget(query, checkActive, _ -> {});
+        var budget = new PlanningBudget(tokens, checkActive, _ -> {});
+        ParsedQuery query = QueryParser.parseStatement(tokens, QueryEnvironment.ofDatabase("db"), budget);
 
-        assertThatThrownBy(() -> LogicalPlanner.planQuery(query, "db", tables, (_, _) -> {}, budget))
+        assertThatThrownBy(() -> LogicalPlanner.planQuery(query, tables, budget))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TIMEOUT);
     }
 

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.query.engine.QueryConfig;
+import io.cinder.sql.planner.SessionValues;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -262,9 +263,10 @@ class QueryEngineTest {
                 ZoneOffset.UTC,
                 null,
                 session.timeout(),
-                (database, table) -> {
+                (database, table, _) -> {
                     throw new CinderException(ErrorCode.ACCESS_DENIED, database + "." + table);
                 },
+                SessionValues.NONE,
                 new QueryCancellation(),
                 false);
     }

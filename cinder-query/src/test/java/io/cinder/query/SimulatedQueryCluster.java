@@ -10,6 +10,7 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryConfig;
+import io.cinder.sql.planner.SessionValues;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -65,7 +66,8 @@ final class SimulatedQueryCluster {
                 ZoneOffset.UTC,
                 replicaNumber,
                 Duration.ofDays(1),
-                (_, _) -> {},
+                (_, _, _) -> {},
+                SessionValues.NONE,
                 new QueryCancellation(),
                 storesResult);
     }

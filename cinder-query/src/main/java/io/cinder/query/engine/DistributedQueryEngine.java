@@ -2,10 +2,6 @@ package io.cinder.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.TableId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
@@ -14,11 +10,7 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.membership.FeatureLevel;
-import io.cinder.protocol.metadata.Catalog;
-import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
-import io.cinder.protocol.metadata.TableDescriptor;
-import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.CpuMeter;
 import io.cinder.query.QueryEngine;
@@ -27,6 +19,7 @@ import io.cinder.query.QuerySession;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.SystemTable;
+import io.cinder.query.engine.QueryResolver.ResolvedQuery;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.operator.ExecutionContext;
@@ -44,18 +37,19 @@ import io.cinder.query.scan.ScanService;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
-import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
+import io.cinder.sql.planner.QueryEnvironment;
+import io.cinder.sql.planner.QueryParser;
 import io.cinder.sql.planner.SourceTable;
+import io.cinder.sql.statement.TokenCursor;
 import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -71,11 +65,6 @@ public final class DistributedQueryEngine implements QueryEngine {
 
     private static final String WARM_UP_QUERY =
             "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
-
-    /// @param tables the stored tables by qualified name
-    private record ResolvedQuery(LogicalPlan plan, long snapshotIndex, Map<String, TableSnapshot> tables) {}
-
-    private record CatalogPlan(Catalog catalog, LogicalPlan plan) {}
 
     private final Environment environment;
     private final MetadataClient metadata;
@@ -126,9 +115,12 @@ public final class DistributedQueryEngine implements QueryEngine {
     /// Loads Calcite's classes, which would otherwise delay the first query by seconds. Blocks.
     public static void warmUp() {
         var table = new SourceTable("d", "t", List.of(new Column(0, "a", DataType.INT, true)));
-        NormalizedQuery query = NormalizedQuery.of(WARM_UP_QUERY, List.of());
+        var tokens = new TokenCursor(WARM_UP_QUERY);
+        PlanningBudget budget = PlanningBudget.createStandalone(tokens);
         LogicalPlanner.planQuery(
-                query, table.databaseName(), List.of(table), (_, _) -> {}, PlanningBudget.createStandalone(query));
+                QueryParser.parseStatement(tokens, QueryEnvironment.ofDatabase(table.databaseName()), budget),
+                List.of(table),
+                budget);
     }
 
     /// Returns the entry for scans without SQL, which the simulation uses because [#executeQuery] blocks.
@@ -160,22 +152,24 @@ public final class DistributedQueryEngine implements QueryEngine {
         resources.addCleanupAction(() ->
                 durations.observe(Unit.nanosToSeconds(deadline.getElapsedTime().toNanos())));
         try {
-            return cpuMeter.measureWork(() -> startQuery(NormalizedQuery.of(sql, parameters), session, resources));
+            return cpuMeter.measureWork(() -> startQuery(sql, parameters, session, resources));
         } catch (RuntimeException | Error failure) {
             resources.close();
             throw failure;
         }
     }
 
-    private QueryResult startQuery(NormalizedQuery query, QuerySession session, QueryResources resources) {
+    private QueryResult startQuery(
+            String sql, List<? extends @Nullable Object> parameters, QuerySession session, QueryResources resources) {
         QueryDeadline deadline = resources.getDeadline();
         MemoryAccount memory = resources.getMemory();
         memory.addBytes(QueryAdmission.BASE_QUERY_BYTES);
-        var budget = new PlanningBudget(query, deadline::checkActive, memory::addBytes);
-        ResolvedQuery resolved = resolveQuery(query, session, deadline, budget);
+        ResolvedQuery resolved = new QueryResolver(metadata, systemTables, plans, asOfResolver, session, deadline)
+                .resolveQuery(sql, parameters, memory.openChild());
+        ParsedQuery query = resolved.query();
         Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> TabletSelector.selectTablets(
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
-        PlanNode root = createPhysicalPlan(query, resolved, session, deadline, selectTablets);
+        PlanNode root = createPhysicalPlan(resolved, session, deadline, selectTablets);
 
         var rootContext = new ExecutionContext(memory, deadline::checkActive);
         var factory = new OperatorFactory(
@@ -196,13 +190,13 @@ public final class DistributedQueryEngine implements QueryEngine {
                     return systemTables.openTable((PlanNode.SystemScan) source, session);
                 },
                 tasks -> deadline.awaitResult(runOnWorkers(tasks, deadline.getCpuMeter())));
-        if (query.isExplain()) {
+        if (query.mode() != ParsedQuery.Mode.EXECUTE) {
             var explainer =
                     new PlanExplainer(gather -> selectTablets.apply(gather).size());
             return new RunningQuery(
                     PlanExplainer.COLUMNS,
                     resolved.snapshotIndex(),
-                    () -> query.isAnalyze()
+                    () -> query.mode() == ParsedQuery.Mode.EXPLAIN_ANALYZE
                             ? explainer.explainExecution(factory.createOperator(root), rootContext.profile())
                             : explainer.explainPlan(root),
                     resources);
@@ -212,55 +206,6 @@ public final class DistributedQueryEngine implements QueryEngine {
                 resolved.snapshotIndex(),
                 () -> factory.createOperator(root),
                 resources);
-    }
-
-    /// Plans with the cached catalog, and starts again if the snapshot shows that one of the tables has changed.
-    private ResolvedQuery resolveQuery(
-            NormalizedQuery query, QuerySession session, QueryDeadline deadline, PlanningBudget budget) {
-        while (true) {
-            CatalogPlan planned = planQuery(query, session, deadline, budget);
-            List<SourceTable> tables = getStoredTables(planned.plan());
-            if (tables.isEmpty()) {
-                return new ResolvedQuery(planned.plan(), 0, Map.of());
-            }
-            List<TableDescriptor> descriptors = findDescriptors(planned.catalog(), tables);
-            ClusterSnapshot snapshot = takeSnapshot(Lists.transform(descriptors, TableDescriptor::id), deadline);
-            if (descriptors.equals(findDescriptors(snapshot.catalog(), tables))) {
-                Map<String, TableSnapshot> snapshots = new HashMap<>();
-                for (int index = 0; index < tables.size(); index++) {
-                    TableSnapshot table = requireNonNull(
-                            snapshot.tables().get(descriptors.get(index).id()));
-                    Integer asOfIndex = tables.get(index).asOfIndex();
-                    if (asOfIndex != null) {
-                        table = asOfResolver.readSnapshot(
-                                table, query.asOfClauses().get(asOfIndex), session.timeZone(), deadline);
-                    }
-                    snapshots.put(tables.get(index).getQualifiedName(), table);
-                }
-                return new ResolvedQuery(planned.plan(), snapshot.logIndex(), snapshots);
-            }
-        }
-    }
-
-    private CatalogPlan planQuery(
-            NormalizedQuery query, QuerySession session, QueryDeadline deadline, PlanningBudget budget) {
-        Catalog catalog = metadata.getCachedCatalog();
-        LogicalPlan plan;
-        try {
-            plan = plans.getPlan(query, session, catalog, budget);
-        } catch (CinderException failure) {
-            // An unknown name may be newer than the cached catalog.
-            Catalog current = failure.getCode() == ErrorCode.SYNTAX_ERROR
-                    ? catalog
-                    : takeSnapshot(List.of(), deadline).catalog();
-            if (current.version() == catalog.version()) {
-                throw failure;
-            }
-            catalog = current;
-            plan = plans.getPlan(query, session, catalog, budget);
-        }
-        getStoredTables(plan).forEach(table -> session.accessCheck().checkSelect(table.databaseName(), table.name()));
-        return new CatalogPlan(catalog, plan);
     }
 
     private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks, CpuMeter cpuMeter) {
@@ -278,24 +223,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                         .toList()));
     }
 
-    private ClusterSnapshot takeSnapshot(List<TableId> tableIds, QueryDeadline deadline) {
-        return deadline.awaitResult(metadata.takeSnapshot(tableIds, deadline.checkActive()));
-    }
-
-    private List<SourceTable> getStoredTables(LogicalPlan plan) {
-        return plan.tables().stream()
-                .filter(table -> !systemTables.containsTable(table))
-                .toList();
-    }
-
-    private static List<TableDescriptor> findDescriptors(Catalog catalog, List<SourceTable> tables) {
-        return tables.stream()
-                .flatMap(table -> catalog.findTable(table.databaseName(), table.name()).stream())
-                .toList();
-    }
-
     private PlanNode createPhysicalPlan(
-            NormalizedQuery query,
             ResolvedQuery resolved,
             QuerySession session,
             QueryDeadline deadline,
@@ -308,9 +236,9 @@ public final class DistributedQueryEngine implements QueryEngine {
         int featureLevel = metadata.getCachedCatalog().featureLevel();
         // A replica of level 1 cannot compute with unbounded decimals.
         boolean isExact =
-                session.storesResult() && (getStoredTables(plan).isEmpty() || featureLevel >= FeatureLevel.LEVEL_2);
+                session.storesResult() && (resolved.tables().isEmpty() || featureLevel >= FeatureLevel.LEVEL_2);
         PlanNode translated = new PhysicalPlanner(
-                        binder, query.constants(), resolved.tables(), deadline::checkActive, featureLevel)
+                        binder, resolved.query().constants(), resolved.tables(), deadline::checkActive, featureLevel)
                 .translateNode(
                         plan.root(),
                         ImmutableBitSet.range(isExact ? plan.root().getRowType().getFieldCount() : 0));
@@ -334,7 +262,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .count();
     }
 
-    private static List<ResultColumn> describeColumns(NormalizedQuery query, LogicalPlan plan, PlanNode root) {
+    private static List<ResultColumn> describeColumns(ParsedQuery query, LogicalPlan plan, PlanNode root) {
         List<String> names = plan.getColumnNames(query);
         List<DataType> types = root.getTypes();
         return IntStream.range(0, names.size())

@@ -4,19 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
-import io.cinder.query.QuerySession;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.planner.AsOfClause;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
-import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.SourceTable;
 import java.util.ArrayList;
@@ -26,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Logical plans by normalized text. They hold no literals, partitions or tablets. Thread-safe.
+/// Logical plans by [ParsedQuery#planKey]. They hold no literals, partitions or tablets. Thread-safe.
 final class PlanCache {
     /// About two thousand dashboard queries. A plan weighs its characters and its nodes. Its size in bytes is not
     /// known, so plans are softly referenced, and a small heap holds fewer.
@@ -45,21 +42,11 @@ final class PlanCache {
         this.systemTables = systemTables;
     }
 
-    /// Checks access only while planning, so the caller must check the tables of the result too.
-    LogicalPlan getPlan(NormalizedQuery query, QuerySession session, Catalog catalog, PlanningBudget budget) {
-        var key = new Key(query.text(), session.database(), catalog.version());
+    LogicalPlan getPlan(ParsedQuery query, @Nullable String database, Catalog catalog, PlanningBudget budget) {
+        var key = new Key(query.planKey(), database, catalog.version());
         LogicalPlan plan = plans.getIfPresent(key);
         if (plan == null) {
-            plan = LogicalPlanner.planQuery(
-                    query,
-                    session.database(),
-                    listTables(query, catalog),
-                    (databaseName, tableName) -> {
-                        if (!systemTables.containsDatabase(databaseName)) {
-                            session.accessCheck().checkSelect(databaseName, tableName);
-                        }
-                    },
-                    budget);
+            plan = LogicalPlanner.planQuery(query, listTables(query, catalog), budget);
             plans.put(key, plan);
         }
         budget.ensureNodeCount(plan.nodeCount());
@@ -67,14 +54,9 @@ final class PlanCache {
     }
 
     /// Calcite has no hidden columns, so a table has the transaction column only in a query that names it.
-    private List<SourceTable> listTables(NormalizedQuery query, Catalog catalog) {
-        List<Column> hiddenColumns = Stream.of(PlanNode.TabletScan.TRANSACTION_COLUMN)
-                .filter(column -> query.containsIdentifier(column.name()))
-                .toList();
-        if (!hiddenColumns.isEmpty() && query.tokens().stream().anyMatch(token -> token.matches("NATURAL"))) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED, "A query that names _txn_id cannot have a NATURAL join; use ON or USING");
-        }
+    private List<SourceTable> listTables(ParsedQuery query, Catalog catalog) {
+        List<Column> hiddenColumns =
+                query.namesTransactionColumn() ? List.of(PlanNode.TabletScan.TRANSACTION_COLUMN) : List.of();
         Map<DatabaseId, String> databaseNames = catalog.databases().stream()
                 .collect(Collectors.toMap(DatabaseDescriptor::id, DatabaseDescriptor::name));
         List<SourceTable> tables = new ArrayList<>(systemTables.listTables());

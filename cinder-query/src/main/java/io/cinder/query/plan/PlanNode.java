@@ -10,6 +10,7 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.sql.expression.ChangedFunctions;
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.planner.ParsedQuery;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,8 @@ public sealed interface PlanNode {
     record TabletScan(List<Column> columns, List<Expression> conditions, List<RowRemoval> removals, long snapshotIndex)
             implements PlanNode {
         /// The hidden column with the transaction that loaded each row.
-        public static final Column TRANSACTION_COLUMN = new Column(-2, "_txn_id", DataType.BIGINT, false);
+        public static final Column TRANSACTION_COLUMN =
+                new Column(-2, ParsedQuery.TRANSACTION_COLUMN_NAME, DataType.BIGINT, false);
 
         /// Returns the values to which the conditions restrict a column of the table.
         public Optional<ColumnRange> findRange(int columnId) {

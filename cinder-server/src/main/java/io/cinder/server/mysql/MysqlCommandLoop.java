@@ -10,7 +10,7 @@ import io.cinder.server.sql.Session;
 import io.cinder.server.sql.SessionVariables;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.server.sql.StatementService;
-import io.cinder.sql.planner.NormalizedQuery;
+import io.cinder.sql.planner.QueryParser;
 import io.cinder.sql.statement.SqlText;
 import io.cinder.sql.statement.StatementTemplate;
 import io.netty.buffer.ByteBuf;
@@ -184,7 +184,7 @@ final class MysqlCommandLoop {
             return statements.describeColumns(session, probeSql);
         } catch (CinderException _) {
             // The statement may be valid with its real parameters. Its execution reports the columns or the error.
-            return NormalizedQuery.listSelectItems(probeSql).stream()
+            return QueryParser.listSelectItems(probeSql).stream()
                     .map(name -> new ResultColumn(name, DataType.STRING, true))
                     .toList();
         }

@@ -1,14 +1,15 @@
 package io.cinder.server.sql;
 
+import io.cinder.core.schema.DataType;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryCancellation;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
+import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.planner.SessionValues;
 import io.cinder.sql.statement.QueryStatement;
-import io.cinder.sql.statement.SessionReferences;
-import io.cinder.sql.statement.SqlText;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -59,9 +60,8 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     }
 
     private QueryResult startQuery(String sql, StatementContext context, boolean storesResult) {
-        String resolvedSql = SessionReferences.replaceReferences(
-                DriverMetadataQueries.rewriteQuery(sql), new SessionResolver(context.getSession()));
-        return engine.executeQuery(resolvedSql, List.of(), createQuerySession(context, storesResult));
+        return engine.executeQuery(
+                DriverMetadataQueries.rewriteQuery(sql), List.of(), createQuerySession(context, storesResult));
     }
 
     private static QuerySession createQuerySession(StatementContext context, boolean storesResult) {
@@ -75,28 +75,28 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 variables.getTimeZone(),
                 variables.getFixedReplicaNumber(),
                 context.getRemainingTime(),
-                (databaseName, tableName) -> account.checkPrivilege(Privilege.SELECT, databaseName, tableName),
+                (databaseName, tableName, _) -> account.checkPrivilege(Privilege.SELECT, databaseName, tableName),
+                new SessionResolver(context.getSession()),
                 cancellation,
                 storesResult);
     }
 
-    private record SessionResolver(Session session) implements SessionReferences.Resolver {
+    private record SessionResolver(Session session) implements SessionValues {
         @Override
-        public String getVariableLiteral(String name) {
-            return SqlText.formatLiteral(session.getVariables().getValue(name));
+        public Constant getVariable(String name) {
+            return Constant.of(session.getVariables().getValue(name));
         }
 
         @Override
-        public Optional<String> findFunctionLiteral(String name) {
+        public Optional<Constant> findFunctionResult(String name) {
             return switch (name) {
-                case "connection_id" -> Optional.of(SqlText.formatLiteral(session.getId()));
-                case "database", "schema" ->
-                    Optional.of("CAST(%s AS CHAR)".formatted(SqlText.formatLiteral(session.getDatabaseName())));
+                case "connection_id" -> Optional.of(Constant.of((long) session.getId()));
+                case "database", "schema" -> Optional.of(Constant.of(session.getDatabaseName(), DataType.STRING));
                 case "user", "current_user", "session_user" ->
-                    Optional.of(SqlText.quoteString(session.getLoginAccount().name() + "@%"));
-                case "version" -> Optional.of(getVariableLiteral("version"));
+                    Optional.of(Constant.of(session.getLoginAccount().name() + "@%"));
+                case "version" -> Optional.of(getVariable("version"));
                 // StarRocks connectors choose their protocol by this number. It names the release that Cinder imitates.
-                case "current_version" -> Optional.of(SqlText.quoteString("3.1.0-cinder"));
+                case "current_version" -> Optional.of(Constant.of("3.1.0-cinder"));
                 default -> Optional.empty();
             };
         }

@@ -6,10 +6,13 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.statement.TokenCursor;
 import java.util.List;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
 
 /// Parses a scalar expression outside a query, such as a column mapping of a load. Thread-safe.
 public final class ExpressionParser {
@@ -20,24 +23,23 @@ public final class ExpressionParser {
     /// Returns an expression whose references are indexes into `inputColumns`. It takes milliseconds, and over a
     /// second on first use, so the event loop must not call it.
     public static Expression parseExpression(String text, List<Column> inputColumns, ExpressionBinder binder) {
-        NormalizedQuery expression = NormalizedQuery.of(text, List.of());
-        // The second item keeps Calcite from removing a projection that only repeats the input.
-        var query = new NormalizedQuery(
-                text,
-                expression.tokens(),
-                "SELECT (%s), TRUE FROM `%s`".formatted(expression.text(), TABLE_NAME),
-                expression.constants(),
-                List.of());
+        var tokens = new TokenCursor(text);
+        PlanningBudget budget = PlanningBudget.createStandalone(tokens);
+        ParsedQuery query = QueryParser.parseExpression(tokens, budget, ExpressionParser::createQuery);
         RelNode root = LogicalPlanner.planQuery(
-                        query,
-                        TABLE_NAME,
-                        List.of(new SourceTable(TABLE_NAME, TABLE_NAME, inputColumns)),
-                        (_, _) -> {},
-                        PlanningBudget.createStandalone(query))
+                        query, List.of(new SourceTable(TABLE_NAME, TABLE_NAME, inputColumns)), budget)
                 .root();
         List<DataType> inputTypes = inputColumns.stream().map(Column::type).toList();
         return inlineProjections(root, new RexTranslator(binder, query.constants(), inputTypes), text)
                 .getFirst();
+    }
+
+    /// The second item keeps Calcite from removing a projection that only repeats the input.
+    private static SqlNode createQuery(SqlNode expression) {
+        return SyntaxNodes.createSelect(
+                false,
+                List.of(expression, SqlLiteral.createBoolean(true, SyntaxNodes.POSITION)),
+                SyntaxNodes.createName(TABLE_NAME, TABLE_NAME));
     }
 
     private static List<Expression> inlineProjections(RelNode node, RexTranslator tableTranslator, String text) {

@@ -1,10 +1,14 @@
 package io.cinder.sql.planner;
 
-import io.cinder.sql.statement.Token;
+import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.statement.TokenCursor;
+import java.util.List;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/// Rewrites the clauses of one `GROUP_CONCAT` call as plain arguments, and records the role of each as one character.
-/// The string of these becomes the call's last argument.
+/// Calcite sees `GROUP_CONCAT` as an aggregate with plain arguments. The last is a string with one character for the
+/// role of each other argument.
 public final class GroupConcatSyntax {
     public static final String FUNCTION_NAME = "$group_concat";
     public static final char SEPARATOR = 's';
@@ -12,35 +16,24 @@ public final class GroupConcatSyntax {
     private static final char ASCENDING_KEY = 'a';
     private static final char VALUE = 'v';
 
-    private final StringBuilder roles = new StringBuilder().append(VALUE);
-    private boolean isInOrderClause;
+    private GroupConcatSyntax() {}
 
-    GroupConcatSyntax() {}
-
-    String getRoles() {
-        return roles.toString();
-    }
-
-    /// Returns the replacement of a token directly within the call's parentheses, or null if it is part of an argument.
-    @Nullable
-    String rewriteToken(Token token, Token nextToken) {
-        if (token.matches("ORDER") && nextToken.matches("BY")) {
-            isInOrderClause = true;
-            return "";
+    /// Parses `value [, separator] [ORDER BY key [ASC | DESC], ...] [SEPARATOR separator]`.
+    static SqlNode parseArguments(
+            TokenCursor tokens, ParseContext context, ScalarParser scalars, @Nullable SqlLiteral quantifier) {
+        List<SqlNode> arguments = tokens.parseList(scalars::parseExpression);
+        var roles = new StringBuilder().append(VALUE).repeat(SEPARATOR, arguments.size() - 1);
+        if (tokens.accept("ORDER BY")) {
+            do {
+                arguments.add(scalars.parseExpression());
+                roles.append(!tokens.accept("ASC") && tokens.accept("DESC") ? DESCENDING_KEY : ASCENDING_KEY);
+            } while (tokens.accept(","));
         }
-        if (token.matches("SEPARATOR") && (nextToken.kind() == Token.Kind.STRING || nextToken.matches("?"))) {
-            isInOrderClause = false;
-            return startArgument();
+        if (tokens.accept("SEPARATOR")) {
+            arguments.add(scalars.parseExpression());
+            roles.append(SEPARATOR);
         }
-        if (isInOrderClause && (token.matches("ASC") || token.matches("DESC"))) {
-            roles.setCharAt(roles.length() - 1, token.matches("ASC") ? ASCENDING_KEY : DESCENDING_KEY);
-            return "";
-        }
-        return token.matches(",") || (isInOrderClause && token.matches("BY")) ? startArgument() : null;
-    }
-
-    private String startArgument() {
-        roles.append(isInOrderClause ? ASCENDING_KEY : SEPARATOR);
-        return ",";
+        arguments.add(context.addConstant(Constant.of(roles.toString())));
+        return SyntaxNodes.createCall(FUNCTION_NAME, quantifier, arguments);
     }
 }

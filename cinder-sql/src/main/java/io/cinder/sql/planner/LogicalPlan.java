@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.calcite.rel.RelNode;
 
-/// The relational algebra of all queries with one normalized text. Threads share it, for reading only.
+/// The relational algebra of all queries with one [ParsedQuery#planKey]. Threads share it, for reading only.
 ///
 /// @param nodeCount the size of `root` as a [PlanningBudget] counts it
 /// @param selectItemIndexes by column index, the select item of each column that has no name of its own
@@ -15,9 +15,9 @@ public record LogicalPlan(
         List<SourceTable> tables,
         List<String> fieldNames,
         Map<Integer, Integer> selectItemIndexes) {
-    public List<String> getColumnNames(NormalizedQuery query) {
+    public List<String> getColumnNames(ParsedQuery query) {
         List<String> names = new ArrayList<>(fieldNames);
-        List<String> itemTexts = query.getSelectItemTexts();
+        List<String> itemTexts = query.selectItemTexts();
         selectItemIndexes.forEach((columnIndex, itemIndex) -> names.set(columnIndex, itemTexts.get(itemIndex)));
         return names;
     }

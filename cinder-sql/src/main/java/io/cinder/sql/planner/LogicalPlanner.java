@@ -5,19 +5,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.sql.statement.SqlTokenizer;
-import io.cinder.sql.statement.Token;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
-import org.apache.calcite.config.Lex;
 import org.apache.calcite.config.NullCollation;
 import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.plan.RelOptCluster;
@@ -37,34 +33,22 @@ import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteException;
 import org.apache.calcite.schema.impl.AbstractSchema;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUtil;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.parser.SqlParseException;
-import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
-import org.apache.calcite.sql.validate.SqlConformance;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
 import org.apache.calcite.sql2rel.TopDownGeneralDecorrelator;
 import org.apache.calcite.tools.RelBuilder;
-import org.jspecify.annotations.Nullable;
 
-/// Parses, validates and optimizes a query. Thread-safe.
+/// Validates and optimizes a query. Thread-safe.
 public final class LogicalPlanner {
-    private static final SqlConformance CONFORMANCE = SqlConformanceEnum.MYSQL_5;
-    private static final SqlParser.Config PARSER_CONFIG = SqlParser.config()
-            .withLex(Lex.MYSQL)
-            .withConformance(CONFORMANCE)
-            .withIdentifierMaxLength(Integer.MAX_VALUE);
+
     private static final SqlValidator.Config VALIDATOR_CONFIG = SqlValidator.Config.DEFAULT
-            .withConformance(CONFORMANCE)
+            .withConformance(SqlConformanceEnum.MYSQL_5)
             .withIdentifierExpansion(true)
             .withDefaultNullCollation(NullCollation.LOW);
 
@@ -81,26 +65,11 @@ public final class LogicalPlanner {
 
     private LogicalPlanner() {}
 
-    /// @param database the database of unqualified table names
-    /// @param checkAccess gets the database and name of each table as the query spells them, and throws to refuse
-    public static LogicalPlan planQuery(
-            NormalizedQuery query,
-            @Nullable String database,
-            List<SourceTable> tables,
-            BiConsumer<String, String> checkAccess,
-            PlanningBudget budget) {
+    public static LogicalPlan planQuery(ParsedQuery query, List<SourceTable> tables, PlanningBudget budget) {
         try {
-            SqlNode syntaxTree = SqlParser.create(query.text(), PARSER_CONFIG).parseQuery();
-            budget.checkTree(syntaxTree);
-            SqlNode statement = requireNonNull(syntaxTree.accept(new EstimateDefaults()));
-            CalciteCatalogReader catalog = createCatalogReader(database, tables);
-            return planStatement(
-                    statement,
-                    catalog,
-                    new QueryValidator(catalog, VALIDATOR_CONFIG, database, checkAccess, budget),
-                    budget);
-        } catch (SqlParseException failure) {
-            throw convertSyntaxError(query, failure);
+            budget.checkTree(query.tree());
+            CalciteCatalogReader catalog = createCatalogReader(tables);
+            return planStatement(query.tree(), catalog, new QueryValidator(catalog, VALIDATOR_CONFIG, budget), budget);
         } catch (RuntimeException failure) {
             // Calcite wraps some of the exceptions that the budget throws.
             if (Throwables.getRootCause(failure) instanceof CinderException refusal) {
@@ -116,35 +85,11 @@ public final class LogicalPlanner {
                     isMissingTable ? message.replaceFirst("Object", "Table or database") : message,
                     failure);
         } catch (StackOverflowError overflow) {
-            throw createNestingError(overflow);
+            throw PlanningBudget.createNestingError(overflow);
         }
     }
 
-    private static CinderException convertSyntaxError(NormalizedQuery query, SqlParseException failure) {
-        if (failure.getCause() instanceof StackOverflowError overflow) {
-            return createNestingError(overflow);
-        }
-        Token token = query.tokens().getLast();
-        if (failure.getPos() != null && !String.valueOf(failure.getMessage()).startsWith("Encountered \"<EOF>")) {
-            token = query.tokens()
-                    .get(Math.clamp(
-                            failure.getPos().getLineNum() - 1L,
-                            0,
-                            query.tokens().size() - 1));
-        }
-        return SqlTokenizer.createSyntaxError(
-                query.sql(),
-                token.startOffset(),
-                token.kind() == Token.Kind.END
-                        ? "the query is incomplete"
-                        : "near '%.40s'".formatted(query.sql().substring(token.startOffset())));
-    }
-
-    private static CinderException createNestingError(StackOverflowError overflow) {
-        return new CinderException(ErrorCode.LIMIT_EXCEEDED, "The query is nested too deeply", overflow);
-    }
-
-    private static CalciteCatalogReader createCatalogReader(@Nullable String database, List<SourceTable> tables) {
+    private static CalciteCatalogReader createCatalogReader(List<SourceTable> tables) {
         CalciteSchema root = CalciteSchema.createRootSchema(false, false);
         Map<String, CalciteSchema> schemas = new HashMap<>();
         for (SourceTable table : tables) {
@@ -153,7 +98,7 @@ public final class LogicalPlanner {
         }
         return new CalciteCatalogReader(
                 root,
-                database == null ? List.of() : List.of(database),
+                List.of(),
                 new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT),
                 CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
     }
@@ -253,18 +198,10 @@ public final class LogicalPlanner {
     }
 
     private static List<Integer> findUnnamedItems(SqlNode query) {
-        return switch (query) {
-            case SqlSelect select ->
-                IntStream.range(0, select.getSelectList().size())
-                        .filter(index ->
-                                SqlValidatorUtil.alias(select.getSelectList().get(index)) == null)
-                        .boxed()
-                        .toList();
-            case SqlOrderBy orderBy -> findUnnamedItems(orderBy.query);
-            case SqlWith with -> findUnnamedItems(with.body);
-            case SqlCall call when call.isA(SqlKind.SET_QUERY) -> findUnnamedItems(call.operand(0));
-            default ->
-                throw new CinderException(ErrorCode.SYNTAX_ERROR, "Expected a query, but found " + query.getKind());
-        };
+        SqlNodeList items = QueryParser.getSelectItems(query);
+        return IntStream.range(0, items.size())
+                .filter(index -> SqlValidatorUtil.alias(items.get(index)) == null)
+                .boxed()
+                .toList();
     }
 }

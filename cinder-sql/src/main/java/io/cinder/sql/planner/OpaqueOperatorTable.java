@@ -84,7 +84,7 @@ final class OpaqueOperatorTable implements SqlOperatorTable {
     /// Calcite accepts only a BOOLEAN as a condition.
     private static @Nullable RelDataType inferReturnType(SqlOperatorBinding call) {
         boolean isBoolean = switch (call.getOperator().getName()) {
-            case QueryNormalizer.CONDITION, "isnull", "regexp_like", "starts_with", "ends_with" -> true;
+            case SyntaxNodes.CONDITION, "isnull", "regexp_like", "starts_with", "ends_with" -> true;
             case "if", "coalesce", "ifnull", "nvl" ->
                 call.getOperandCount() > 0
                         && SqlTypeUtil.isBoolean(call.collectOperandTypes().getLast());

@@ -3,6 +3,7 @@ package io.cinder.sql.planner;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.statement.TokenCursor;
 import java.util.function.LongConsumer;
 import org.apache.calcite.rex.RexNode;
 
@@ -26,20 +27,21 @@ public final class PlanningBudget {
     private final Runnable checkActive;
     private final LongConsumer reserveBytes;
     private final long maxNodeCount;
+    private long textNodeCount;
     private long reservedNodeCount;
 
     /// @param checkActive throws once the query is cancelled or has timed out
     /// @param reserveBytes adds to the memory of the query, or throws
-    public PlanningBudget(NormalizedQuery query, Runnable checkActive, LongConsumer reserveBytes) {
+    public PlanningBudget(TokenCursor query, Runnable checkActive, LongConsumer reserveBytes) {
         this.checkActive = checkActive;
         this.reserveBytes = reserveBytes;
-        long textNodeCount = NODES_PER_TOKEN * query.tokens().size();
+        textNodeCount = NODES_PER_TOKEN * query.getTokens().size();
         maxNodeCount = 2 * textNodeCount + MAX_ADDED_NODE_COUNT;
         ensureNodeCount(textNodeCount);
     }
 
     /// Returns a budget that only limits the size, for planning outside a query.
-    public static PlanningBudget createStandalone(NormalizedQuery query) {
+    public static PlanningBudget createStandalone(TokenCursor query) {
         return new PlanningBudget(query, () -> {}, _ -> {});
     }
 
@@ -53,6 +55,12 @@ public final class PlanningBudget {
             reserveBytes.accept(BYTES_PER_NODE * (nodeCount - reservedNodeCount));
             reservedNodeCount = nodeCount;
         }
+    }
+
+    /// Reserves memory for the tokens of a view.
+    void addTokens(int tokenCount) {
+        textNodeCount += NODES_PER_TOKEN * tokenCount;
+        ensureNodeCount(textNodeCount);
     }
 
     /// Like [#ensureNodeCount], for a tree of the kinds that [PlanTrees] knows. Returns its node count.
@@ -74,8 +82,12 @@ public final class PlanningBudget {
     private static CinderException createSizeError(long maxCount) {
         return new CinderException(
                 ErrorCode.LIMIT_EXCEEDED,
-                "The plan expands to more than maxNodeCount=%d nodes; each use of a WITH query, an alias or a repeated operand counts separately"
+                "The plan expands to more than maxNodeCount=%d nodes; each use of a view, a WITH query, an alias or a repeated operand counts separately"
                         .formatted(maxCount));
+    }
+
+    static CinderException createNestingError(StackOverflowError overflow) {
+        return new CinderException(ErrorCode.LIMIT_EXCEEDED, "The query is nested too deeply", overflow);
     }
 
     void checkActive() {

@@ -2,26 +2,22 @@ package io.cinder.sql.planner;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteException;
 import org.apache.calcite.schema.Wrapper;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWindow;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.AggregatingSelectScope;
-import org.apache.calcite.sql.validate.IdentifierNamespace;
 import org.apache.calcite.sql.validate.SelectNamespace;
 import org.apache.calcite.sql.validate.SqlMonotonicity;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
@@ -29,24 +25,17 @@ import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.jspecify.annotations.Nullable;
 
-/// Adds access checks, hidden columns and numeric conditions to Calcite's validation of one query.
+/// Adds hidden columns and a [PlanningBudget] to Calcite's validation of one query.
 final class QueryValidator extends SqlValidatorImpl {
-    private static final int JOIN_CONDITION_OPERAND_INDEX = 5;
 
     private final PlanningBudget budget;
-    private final @Nullable String database;
-    private final BiConsumer<String, String> checkAccess;
+
     private long expandedColumnCount;
 
-    QueryValidator(
-            CalciteCatalogReader catalog,
-            Config config,
-            @Nullable String database,
-            BiConsumer<String, String> checkAccess,
-            PlanningBudget budget) {
+    QueryValidator(CalciteCatalogReader catalog, Config config, PlanningBudget budget) {
+
         super(new OpaqueOperatorTable(), catalog, catalog.getTypeFactory(), config);
-        this.database = database;
-        this.checkAccess = checkAccess;
+
         this.budget = budget;
     }
 
@@ -63,19 +52,24 @@ final class QueryValidator extends SqlValidatorImpl {
         return super.deriveType(scope, expression);
     }
 
-    /// A table is authorized before its columns are used, and also if it is missing, so errors reveal no names.
     @Override
     protected void validateNamespace(SqlValidatorNamespace namespace, RelDataType targetRowType) {
         budget.checkActive();
-        try {
-            super.validateNamespace(namespace, targetRowType);
-        } catch (CalciteException failure) {
-            checkTableAccess(namespace);
-            throw failure;
+        super.validateNamespace(namespace, targetRowType);
+    }
+
+    /// Calcite loses the frame of a window that extends a named one.
+    @Override
+    public SqlWindow resolveWindow(SqlNode windowOrName, SqlValidatorScope scope) {
+        SqlWindow resolved = super.resolveWindow(windowOrName, scope);
+        SqlWindow written =
+                windowOrName instanceof SqlIdentifier name ? getWindowByName(name, scope) : (SqlWindow) windowOrName;
+        if (written.getLowerBound() != null) {
+            resolved.setRows(SqlLiteral.createBoolean(written.isRows(), SyntaxNodes.POSITION));
+            resolved.setLowerBound(written.getLowerBound());
+            resolved.setUpperBound(written.getUpperBound());
         }
-        if (namespace.getTable() != null) {
-            checkTableAccess(namespace);
-        }
+        return resolved;
     }
 
     /// Calcite derives monotonicity, which no plan here uses, in time exponential in the depth of subqueries.
@@ -87,16 +81,6 @@ final class QueryValidator extends SqlValidatorImpl {
                 return SqlMonotonicity.NOT_MONOTONIC;
             }
         };
-    }
-
-    private void checkTableAccess(SqlValidatorNamespace namespace) {
-        if (namespace instanceof IdentifierNamespace table) {
-            List<String> names = table.getId().names;
-            String databaseName = names.size() == 1 ? database : names.getFirst();
-            if (databaseName != null) {
-                checkAccess.accept(databaseName, AsOfClause.removeSuffix(names.get(Math.min(1, names.size() - 1))));
-            }
-        }
     }
 
     @Override
@@ -135,39 +119,6 @@ final class QueryValidator extends SqlValidatorImpl {
             select.setOrderBy((SqlNodeList) orderList.accept(new ArgumentQualifier(getWhereScope(select))));
         }
         super.validateOrderList(select);
-    }
-
-    @Override
-    protected @Nullable SqlNode performUnconditionalRewrites(@Nullable SqlNode node, boolean underFrom) {
-        if (node instanceof SqlSelect select) {
-            select.setWhere(convertCondition(select.getWhere()));
-            select.setHaving(convertCondition(select.getHaving()));
-        } else if (node instanceof SqlJoin join) {
-            join.setOperand(JOIN_CONDITION_OPERAND_INDEX, convertCondition(join.getCondition()));
-        }
-        return super.performUnconditionalRewrites(node, underFrom);
-    }
-
-    /// Calcite accepts only a BOOLEAN as a condition, and MySQL any number.
-    private static @Nullable SqlNode convertCondition(@Nullable SqlNode condition) {
-        if (condition instanceof SqlCall call && call.isA(EnumSet.of(SqlKind.AND, SqlKind.OR, SqlKind.NOT))) {
-            for (int index = 0; index < call.operandCount(); index++) {
-                call.setOperand(index, convertCondition(call.operand(index)));
-            }
-        }
-        if (condition == null
-                || !(condition.isA(SqlKind.BINARY_ARITHMETIC)
-                        || condition.getKind() == SqlKind.IDENTIFIER
-                        || condition.getKind() == SqlKind.OTHER_FUNCTION)) {
-            return condition;
-        }
-        return createCall(QueryNormalizer.CONDITION, condition);
-    }
-
-    static SqlCall createCall(String function, SqlNode... operands) {
-        var name = new SqlIdentifier(function, operands[0].getParserPosition());
-        return new SqlUnresolvedFunction(name, null, null, null, null, SqlFunctionCategory.USER_DEFINED_FUNCTION)
-                .createCall(name.getParserPosition(), operands);
     }
 
     /// Adds the table name to each column within an aggregate.

@@ -21,7 +21,6 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexUtil;
-import org.jspecify.annotations.Nullable;
 
 /// Turns Calcite's untyped expressions into typed ones, with the literals of one query.
 ///
@@ -67,65 +66,23 @@ public record RexTranslator(ExpressionBinder binder, List<Constant> constants, L
             case CAST, PLUS_PREFIX -> translateNode(operands.getFirst());
             case MINUS_PREFIX ->
                 binder.bindCall("-", Constant.of(0L, DataType.TINYINT), translateNode(operands.getFirst()));
-            // REGEXP is parsed as SIMILAR TO, which has the same precedence.
-            case SIMILAR -> translateFunction("regexp_like", operands);
+
             case SEARCH -> translateNode(RexUtil.expandSearch(RexBuilder.DEFAULT, null, call));
             default -> translateFunction(call.getOperator().getName().toLowerCase(Locale.ROOT), operands);
         };
     }
 
     private Expression translateFunction(String name, List<RexNode> operands) {
-        if (operands.size() == 2) {
-            Expression special = translateBinarySyntax(name, operands.getFirst(), operands.getLast());
-            if (special != null) {
-                return special;
-            }
-        }
         return switch (name) {
-            case QueryNormalizer.CONSTANT -> constants.get(RexLiteral.intValue(operands.getFirst()));
-            case QueryNormalizer.CONDITION ->
+            case SyntaxNodes.CONSTANT -> constants.get(RexLiteral.intValue(operands.getFirst()));
+            case SyntaxNodes.CONDITION ->
                 Coercions.castExpression(translateNode(operands.getFirst()), DataType.BOOLEAN);
-            case QueryNormalizer.INTERVAL ->
-                throw new CinderException(
-                        ErrorCode.INVALID_QUERY, "An INTERVAL must be added to or subtracted from a date");
+            case SyntaxNodes.CAST ->
+                Coercions.castExpression(
+                        translateNode(operands.getFirst()),
+                        translateNode(operands.getLast()).type());
             default ->
                 binder.bindCall(name, operands.stream().map(this::translateNode).toList());
         };
-    }
-
-    private @Nullable Expression translateBinarySyntax(String name, RexNode left, RexNode right) {
-        if (name.equals("+") && isCall(left, QueryNormalizer.INTERVAL)) {
-            return addInterval(right, left, 1);
-        }
-        return switch (name) {
-            case QueryNormalizer.CAST ->
-                Coercions.castExpression(
-                        translateNode(left), translateNode(right).type());
-            case "date_add", "adddate" -> addInterval(left, right, 1);
-            case "date_sub", "subdate" -> addInterval(left, right, -1);
-            case "+", "-" ->
-                isCall(right, QueryNormalizer.INTERVAL) ? addInterval(left, right, name.equals("+") ? 1 : -1) : null;
-            case "%" ->
-                isCall(left, "%") && isCall(getOperand(left, 1), QueryNormalizer.DIV)
-                        ? translateFunction("div", List.of(getOperand(left, 0), right))
-                        : null;
-            default -> null;
-        };
-    }
-
-    private Expression addInterval(RexNode time, RexNode interval, long sign) {
-        boolean hasUnit = isCall(interval, QueryNormalizer.INTERVAL);
-        Expression count = translateNode(hasUnit ? getOperand(interval, 0) : interval);
-        Expression unit = hasUnit ? translateNode(getOperand(interval, 1)) : Constant.of("DAY");
-        return binder.bindCall(
-                "timestampadd", unit, binder.bindCall("*", Constant.of(sign), count), translateNode(time));
-    }
-
-    private static boolean isCall(RexNode node, String function) {
-        return node instanceof RexCall call && call.getOperator().getName().equals(function);
-    }
-
-    private static RexNode getOperand(RexNode call, int index) {
-        return ((RexCall) call).getOperands().get(index);
     }
 }

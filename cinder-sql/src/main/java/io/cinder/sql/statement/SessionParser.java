@@ -28,7 +28,7 @@ public final class SessionParser {
     }
 
     /// Returns the name of a system variable in lower case and without its scope.
-    static String normalizeVariableName(String name) {
+    public static String normalizeVariableName(String name) {
         return SCOPE_PREFIX.matcher(name.toLowerCase(Locale.ROOT)).replaceFirst("");
     }
 

@@ -1,8 +1,6 @@
 package io.cinder.sql.statement;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -18,7 +16,7 @@ import java.util.stream.Stream;
 ///
 /// A *phrase* is a sequence of keywords or symbols separated by single spaces, such as `IF NOT EXISTS`.
 public final class TokenCursor {
-    private static final Splitter PHRASE_SPLITTER = Splitter.on(' ');
+
     private static final int MAX_QUOTED_CHARACTERS = 40;
 
     private final String sql;
@@ -33,6 +31,15 @@ public final class TokenCursor {
                 throw SqlTokenizer.createSyntaxError(sql, token.startOffset(), "expected one statement per request");
             }
         }
+    }
+
+    /// Returns all tokens, including the `END` token.
+    public List<Token> getTokens() {
+        return tokens;
+    }
+
+    public String getText(Token first, Token last) {
+        return sql.substring(first.startOffset(), last.endOffset());
     }
 
     public void rewind() {
@@ -57,22 +64,40 @@ public final class TokenCursor {
     }
 
     public boolean isAt(String phrase) {
-        int savedIndex = index;
-        boolean found = accept(phrase);
-        index = savedIndex;
-        return found;
+        return matchPhrase(phrase) > 0;
     }
 
     /// Consumes the first of `phrases` that comes next, and returns whether there was one.
     public boolean accept(String... phrases) {
-        int savedIndex = index;
         for (String phrase : phrases) {
-            if (Iterables.all(PHRASE_SPLITTER.split(phrase), word -> takeToken().matches(word))) {
+            int tokenCount = matchPhrase(phrase);
+            if (tokenCount > 0) {
+                index += tokenCount;
                 return true;
             }
-            index = savedIndex;
         }
         return false;
+    }
+
+    /// Consumes `operator` if its characters come next, without whitespace between them.
+    public boolean acceptOperator(String operator) {
+        boolean isNext = peekToken().kind() == Token.Kind.SYMBOL
+                && sql.startsWith(operator, peekToken().startOffset());
+        index += isNext ? operator.length() : 0;
+        return isNext;
+    }
+
+    /// Returns the number of tokens of `phrase` if it comes next, and otherwise 0.
+    private int matchPhrase(String phrase) {
+        int tokenCount = 0;
+        for (int start = 0, end; start < phrase.length(); start = end + 1) {
+            end = phrase.indexOf(' ', start);
+            end = end < 0 ? phrase.length() : end;
+            if (!peekToken(tokenCount++).matches(phrase.substring(start, end))) {
+                return 0;
+            }
+        }
+        return tokenCount;
     }
 
     public void expect(String... phrases) {
@@ -201,8 +226,7 @@ public final class TokenCursor {
         if (index == startIndex) {
             throw createError("an expression");
         }
-        return sql.substring(
-                tokens.get(startIndex).startOffset(), tokens.get(index - 1).endOffset());
+        return getText(tokens.get(startIndex), tokens.get(index - 1));
     }
 
     /// Consumes the rest of the statement and returns its source text.
@@ -214,9 +238,14 @@ public final class TokenCursor {
 
     /// Returns a syntax error at the next token.
     public CinderException createError(String expected) {
-        Token token = peekToken();
-        String source = sql.substring(token.startOffset(), token.endOffset());
-        String found = isAtEnd() ? "the end of the statement" : Ascii.truncate(source, MAX_QUOTED_CHARACTERS, "...");
+        return createError(peekToken(), expected);
+    }
+
+    public CinderException createError(Token token, String expected) {
+        String source = getText(token, token);
+        String found = token.kind() == Token.Kind.END
+                ? "the end of the statement"
+                : Ascii.truncate(source, MAX_QUOTED_CHARACTERS, "...");
         return SqlTokenizer.createSyntaxError(
                 sql, token.startOffset(), "expected %s but found %s".formatted(expected, found));
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -44,25 +43,6 @@ class TokenizerTest {
     @Test
     void refusesSecondStatement() {
         assertThatThrownBy(() -> new TokenCursor("SELECT 1; DROP TABLE t")).hasMessageContaining("one statement");
-    }
-
-    @Test
-    void namesOnlyWholeSelectItemsAfterTheirVariable() {
-        var resolver = new SessionReferences.Resolver() {
-            @Override
-            public String getVariableLiteral(String name) {
-                return SqlText.quoteString(name);
-            }
-
-            @Override
-            public Optional<String> findFunctionLiteral(String name) {
-                return name.equals("connection_id") ? Optional.of("7") : Optional.empty();
-            }
-        };
-        assertThat(SessionReferences.replaceReferences(
-                        "SELECT @@SESSION.a, @@b b, f(1, @@c), '@@d', CONNECTION_ID() ORDER BY 1, @@e", resolver))
-                .isEqualTo("SELECT ('a') AS `@@SESSION.a`, ('b') b, f(1, ('c')), '@@d', "
-                        + "(7) AS `CONNECTION_ID()` ORDER BY 1, ('e')");
     }
 
     private static List<String> listTexts(String sql) {

@@ -1,0 +1,148 @@
+package io.cinder.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.ClusterSnapshot;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.query.QuerySession;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.sql.planner.LogicalPlan;
+import io.cinder.sql.planner.ParsedQuery;
+import io.cinder.sql.planner.PlanningBudget;
+import io.cinder.sql.planner.QueryEnvironment;
+import io.cinder.sql.planner.QueryParser;
+import io.cinder.sql.planner.SourceTable;
+import io.cinder.sql.statement.TokenCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Parses and plans one query, and takes a snapshot whose tables and views are those of the plan. Its methods block.
+record QueryResolver(
+        MetadataClient metadata,
+        SystemTableRegistry systemTables,
+        PlanCache plans,
+        AsOfResolver asOfResolver,
+        QuerySession session,
+        QueryDeadline deadline) {
+    /// @param tables the stored tables by qualified name
+    record ResolvedQuery(ParsedQuery query, LogicalPlan plan, long snapshotIndex, Map<String, TableSnapshot> tables) {}
+
+    /// @param names the tables and views outside the system databases that the query and its views name
+    private record CatalogPlan(Catalog catalog, ParsedQuery query, LogicalPlan plan, Set<TableName> names) {}
+
+    private record TableName(String databaseName, String name) {}
+
+    /// Plans with the cached catalog, and starts again if the snapshot shows that a table or a view has changed.
+    ResolvedQuery resolveQuery(String sql, List<? extends @Nullable Object> parameters, MemoryAccount memory) {
+        var tokens = new TokenCursor(sql);
+        Function<Catalog, CatalogPlan> planQuery = catalog -> planQuery(tokens, parameters, catalog, memory);
+        while (true) {
+            CatalogPlan planned = planWithNewestCatalog(planQuery);
+            if (planned.names().isEmpty()) {
+                return new ResolvedQuery(planned.query(), planned.plan(), 0, Map.of());
+            }
+            List<SourceTable> tables = planned.plan().tables().stream()
+                    .filter(table -> !systemTables.containsTable(table))
+                    .toList();
+            List<TableId> tableIds = tables.stream()
+                    .map(table -> planned.catalog()
+                            .getTable(table.databaseName(), table.name())
+                            .id())
+                    .toList();
+            ClusterSnapshot snapshot = takeSnapshot(tableIds);
+            if (findObjects(planned.catalog(), planned.names())
+                    .equals(findObjects(snapshot.catalog(), planned.names()))) {
+                Map<String, TableSnapshot> snapshots = new HashMap<>();
+                for (int index = 0; index < tables.size(); index++) {
+                    TableSnapshot current = requireNonNull(snapshot.tables().get(tableIds.get(index)));
+                    snapshots.put(
+                            tables.get(index).getQualifiedName(),
+                            selectSnapshot(tables.get(index), current, planned.query()));
+                }
+                return new ResolvedQuery(planned.query(), planned.plan(), snapshot.logIndex(), snapshots);
+            }
+        }
+    }
+
+    private CatalogPlan planWithNewestCatalog(Function<Catalog, CatalogPlan> planQuery) {
+        Catalog catalog = metadata.getCachedCatalog();
+        try {
+            return planQuery.apply(catalog);
+        } catch (CinderException failure) {
+            // An unknown name may be newer than the cached catalog.
+            Catalog current = failure.getCode() == ErrorCode.SYNTAX_ERROR
+                    ? catalog
+                    : takeSnapshot(List.of()).catalog();
+            if (current.version() == catalog.version()) {
+                throw failure;
+            }
+            return planQuery.apply(current);
+        }
+    }
+
+    private CatalogPlan planQuery(
+            TokenCursor tokens, List<? extends @Nullable Object> parameters, Catalog catalog, MemoryAccount memory) {
+        Set<TableName> names = new LinkedHashSet<>();
+        QueryEnvironment.TableResolver resolveTable = (databaseName, name, enclosingView) -> {
+            if (systemTables.containsDatabase(databaseName)) {
+                return Optional.empty();
+            }
+            session.accessCheck().checkSelect(databaseName, name, enclosingView);
+            names.add(new TableName(databaseName, name));
+            return Optional.empty();
+        };
+        // This releases the reservation of an earlier attempt.
+        memory.setSizeBytes(0);
+        var budget = new PlanningBudget(tokens, deadline::checkActive, memory::addBytes);
+        ParsedQuery query = QueryParser.parseStatement(
+                tokens, new QueryEnvironment(session.database(), resolveTable, session.values(), parameters), budget);
+        LogicalPlan plan = plans.getPlan(query, session.database(), catalog, budget);
+        authorizeOtherTables(plan, names);
+        return new CatalogPlan(catalog, query, plan, names);
+    }
+
+    /// Calcite resolves the names again, by its own rules of letter case. Access must not depend on that.
+    private void authorizeOtherTables(LogicalPlan plan, Set<TableName> names) {
+        for (SourceTable table : plan.tables()) {
+            if (!systemTables.containsTable(table)
+                    && names.stream()
+                            .noneMatch(name -> name.databaseName().equalsIgnoreCase(table.databaseName())
+                                    && name.name().equalsIgnoreCase(table.name()))) {
+                session.accessCheck().checkSelect(table.databaseName(), table.name(), null);
+                names.add(new TableName(table.databaseName(), table.name()));
+            }
+        }
+    }
+
+    /// Returns the descriptor of each name, or null for one that does not exist.
+    private static List<@Nullable Object> findObjects(Catalog catalog, Set<TableName> names) {
+        List<@Nullable Object> objects = new ArrayList<>();
+        for (TableName name : names) {
+            objects.add(catalog.findTable(name.databaseName(), name.name()).orElse(null));
+        }
+        return objects;
+    }
+
+    private TableSnapshot selectSnapshot(SourceTable table, TableSnapshot current, ParsedQuery query) {
+        Integer asOfIndex = table.asOfIndex();
+        return asOfIndex == null
+                ? current
+                : asOfResolver.readSnapshot(current, query.asOfClauses().get(asOfIndex), session.timeZone(), deadline);
+    }
+
+    private ClusterSnapshot takeSnapshot(List<TableId> tableIds) {
+        return deadline.awaitResult(metadata.takeSnapshot(tableIds, deadline.checkActive()));
+    }
+}

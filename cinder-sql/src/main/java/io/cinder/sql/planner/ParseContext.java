@@ -1,0 +1,120 @@
+package io.cinder.sql.planner;
+
+import com.google.common.collect.Sets;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.statement.Token;
+import io.cinder.sql.statement.TokenCursor;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/// What the parsers of a query and of its views collect beside the syntax tree.
+final class ParseContext {
+    private final QueryEnvironment environment;
+    private final PlanningBudget budget;
+    private final Iterator<? extends @Nullable Object> parameters;
+    private final Map<Constant, Integer> constantIndexes = new LinkedHashMap<>();
+    private final List<AsOfClause> asOfClauses = new ArrayList<>();
+    private final Set<Token> literalTokens = Sets.newIdentityHashSet();
+
+    /// The numbers in the tree, which the tokens without their literals do not determine.
+    private final StringBuilder treeNumbers = new StringBuilder();
+
+    private boolean namesTransactionColumn;
+    private boolean hasNaturalJoin;
+
+    ParseContext(QueryEnvironment environment, PlanningBudget budget) {
+        this.environment = environment;
+        this.budget = budget;
+        parameters = environment.parameters().iterator();
+    }
+
+    QueryEnvironment getEnvironment() {
+        return environment;
+    }
+
+    PlanningBudget getBudget() {
+        return budget;
+    }
+
+    /// Equal constants share an index, so that Calcite can match a select item with a GROUP BY expression.
+    SqlNode addConstant(Constant constant) {
+        int index = constantIndexes.computeIfAbsent(constant, _ -> constantIndexes.size());
+        return SyntaxNodes.createCall(SyntaxNodes.CONSTANT, addNumber(index));
+    }
+
+    /// Like [#addConstant], and omits the text of `token` from the plan's key.
+    SqlNode addLiteral(Token token, Constant constant) {
+        literalTokens.add(token);
+        return addConstant(constant);
+    }
+
+    /// Returns an integer that is part of the plan, such as an ordinal or a limit.
+    SqlNode addNumber(long number) {
+        treeNumbers.append(number).append(' ');
+        return SqlLiteral.createExactNumeric(Long.toString(number), SyntaxNodes.POSITION);
+    }
+
+    AsOfClause addAsOfClause(String tableName, boolean isTime, Token value) {
+        literalTokens.add(value);
+        asOfClauses.add(new AsOfClause(asOfClauses.size(), tableName, isTime, value.text()));
+        return asOfClauses.getLast();
+    }
+
+    /// Consumes a parameter marker, and returns its value.
+    Constant takeParameter(TokenCursor tokens) {
+        if (!parameters.hasNext()) {
+            throw tokens.createError("a value, because no parameter is bound,");
+        }
+        tokens.expect("?");
+        return Constant.of(parameters.next());
+    }
+
+    void recordColumnName(String name) {
+        namesTransactionColumn |= name.equalsIgnoreCase(ParsedQuery.TRANSACTION_COLUMN_NAME);
+    }
+
+    void recordNaturalJoin() {
+        hasNaturalJoin = true;
+    }
+
+    ParsedQuery createResult(TokenCursor tokens, ParsedQuery.Mode mode, SqlNode tree, List<String> selectItemTexts) {
+        if (namesTransactionColumn && hasNaturalJoin) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED, "A query that names _txn_id cannot have a NATURAL join; use ON or USING");
+        }
+        return new ParsedQuery(
+                mode,
+                tree,
+                formatPlanKey(tokens),
+                List.copyOf(constantIndexes.keySet()),
+                asOfClauses,
+                selectItemTexts,
+                namesTransactionColumn);
+    }
+
+    private String formatPlanKey(TokenCursor tokens) {
+        var key = new StringBuilder(treeNumbers);
+        for (Token token : tokens.getTokens()) {
+            if (literalTokens.contains(token)) {
+                key.append('?');
+                continue;
+            }
+            String text = token.text();
+            // With the length, no quoted name can imitate other tokens.
+            key.append(token.kind() == Token.Kind.WORD || token.kind() == Token.Kind.SYMBOL ? '|' : '`')
+                    .append(text.length())
+                    .append(':')
+                    .append(text);
+        }
+        return key.toString();
+    }
+}
