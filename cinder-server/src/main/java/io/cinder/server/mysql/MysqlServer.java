@@ -42,8 +42,10 @@ public final class MysqlServer implements Closeable {
     private final Authenticator authenticator;
     private final ClientMemory memory;
     private final Set<PacketChannel> channels = ConcurrentHashMap.newKeySet();
+
+    /// A virtual thread would wake three platform threads for each check.
     private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("mysql-timer").daemon().factory());
 
     /// Listens on `address`. Unless `tlsFactory` is null, clients must use TLS.
     public MysqlServer(

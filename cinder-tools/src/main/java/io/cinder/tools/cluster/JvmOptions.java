@@ -42,6 +42,8 @@ final class JvmOptions {
     private static final List<String> QUERY_NODE_FLAGS = List.of(
             "-XX:-UseSerialGC",
             "-XX:+UseG1GC",
+            // With one carrier thread, planning a query would delay every other request.
+            "-XX:ActiveProcessorCount=4",
             "-XX:GCTimeRatio=1",
             "-Xmx1g",
             "-Xms320m",
@@ -78,6 +80,8 @@ final class JvmOptions {
             }
         } else {
             flags.addAll(chooseCollectorFlags(getNodeHeapMebibytes(options), options));
+            // A starting node keeps all its compiler threads busy.
+            flags.add("-XX:CICompilerCount=" + getProcessorShare(options));
             flags.add("--add-modules=jdk.incubator.vector");
         }
         options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
@@ -107,10 +111,13 @@ final class JvmOptions {
                 Math.clamp(Integer.highestOneBit(heapMebibytes / MIN_REGION_COUNT), 1, MAX_REGION_MEBIBYTES);
         flags.add("-XX:G1HeapRegionSize=" + regionMebibytes + "m");
         flags.add("-XX:MaxNewSize=" + Math.min(heapMebibytes / 4, MAX_YOUNG_MEBIBYTES) + "m");
-        int processorShare =
-                Runtime.getRuntime().availableProcessors() / Math.max(options.nodeCount, options.coordinatorCount);
-        flags.add("-XX:ParallelGCThreads=" + Math.max(2, processorShare));
+        flags.add("-XX:ParallelGCThreads=" + getProcessorShare(options));
         return flags;
+    }
+
+    private static int getProcessorShare(ClusterOptions options) {
+        int processCount = Math.max(options.nodeCount, options.coordinatorCount);
+        return Math.max(2, Runtime.getRuntime().availableProcessors() / processCount);
     }
 
     private static int getNodeHeapMebibytes(ClusterOptions options) {
