@@ -14,12 +14,15 @@ import io.cinder.sql.planner.SessionValues;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +106,18 @@ final class SimulatedQueryCluster {
                 .toList();
     }
 
+    /// Applies `fault` to the second node once it has sent `frameCount` frames.
+    void injectFaultAfterFrames(int frameCount, Consumer<SimulatedProcess> fault) {
+        SimulatedProcess node = processes.get(1);
+        var remainingCount = new AtomicInteger(frameCount);
+        simulation.getNetwork().setFrameFilter(frame -> {
+            if (frame.source().equals(node.getAddress()) && remainingCount.decrementAndGet() == 0) {
+                simulation.schedule(Duration.ZERO, () -> fault.accept(node));
+            }
+            return true;
+        });
+    }
+
     double sumGauges(String name) {
         return registries.stream()
                 .flatMap(registry -> registry.scrape().stream())
@@ -111,6 +126,16 @@ final class SimulatedQueryCluster {
                         ((GaugeSnapshot) metric).getDataPoints().getFirst().getValue())
                 .reduce(Double::sum)
                 .orElseThrow();
+    }
+
+    /// Returns the number of scans that the first node has sent for `reason`.
+    double countScanRequests(String reason) {
+        return registries.getFirst().scrape().stream()
+                .filter(metric -> metric.getMetadata().getName().startsWith("cinder_query_scan_requests"))
+                .flatMap(metric -> ((CounterSnapshot) metric).getDataPoints().stream())
+                .filter(point -> reason.equals(point.getLabels().get("reason")))
+                .mapToDouble(CounterSnapshot.CounterDataPointSnapshot::getValue)
+                .sum();
     }
 
     private QueryEngine createEngine(SimulatedProcess process, QueryConfig config, int clusterEpoch) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +42,6 @@ import org.jspecify.annotations.Nullable;
 /// reader. If even one tablet's result is too large to buffer, it is accepted early and streamed. Replicas order their
 /// rows differently, so a failure of that node fails the scan with a retryable error.
 public final class DistributedScan {
-    /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
-    /// reads.
-    private static final int MAX_READ_AHEAD_TABLET_COUNT = 4;
-
     /// While no node has answered, the scan is more likely large than stalled, so hedging waits this much longer.
     private static final int SILENT_HEDGE_FACTOR = 25;
 
@@ -63,6 +60,8 @@ public final class DistributedScan {
     private final PlanNode fragment;
     private final long deadlineNanos;
     private final HedgedAttempts<ScanAttempt> attempts;
+    private final ScanBuffer buffer;
+    private final List<RemoteScan> shadowScans = new ArrayList<>();
     private final List<ScanAttempt> acceptedAttempts = new ArrayList<>();
     private final Queue<ScanAttempt> readableAttempts = new ArrayDeque<>();
     private List<ScanTablet> tablets = List.of();
@@ -92,6 +91,7 @@ public final class DistributedScan {
         this.memory = memory;
         this.cpuMeter = cpuMeter;
         this.fragment = fragment;
+        this.buffer = new ScanBuffer(config, fragment instanceof PlanNode.Aggregate, this::streamAttempts);
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
 
@@ -122,12 +122,18 @@ public final class DistributedScan {
                 .flatMap(target -> target.nodeIds().stream())
                 .distinct()
                 .count();
-        // Only the tablets of avoided nodes move. They come last, to see the other nodes' load.
+        // Only the tablets of nodes that are not ready move. They come last, to see the other nodes' load.
         sendAttempts(
                 tablets.stream()
-                        .sorted(Comparator.comparing(tablet -> router.isAvoided(tablet.getPreferredNodeId())))
+                        .sorted(Comparator.comparing(tablet -> router.getReadiness(tablet.getPreferredNodeId())))
                         .toList(),
                 "first");
+        tablets.stream()
+                .filter(tablet -> failure == null && !tablet.hasAttemptOn(tablet.getPreferredNodeId()))
+                .collect(Collectors.groupingBy(ScanTablet::getPreferredNodeId, TreeMap::new, Collectors.toList()))
+                .forEach((nodeId, moved) -> router.tryStartShadowScan(
+                                createScan(nodeId, moved, /* firstPageBytes= */ 1), this::isTimely)
+                        .ifPresent(shadowScans::add));
         scheduleHedge(
                 config.hedgeDelay().multipliedBy(attempts.getPendingKeys().size() == 1 ? 1 : SILENT_HEDGE_FACTOR));
     }
@@ -139,7 +145,7 @@ public final class DistributedScan {
                         attempt.scan().getNodeId(), attempt.tablets().size()));
         Map<NodeId, List<ScanTablet>> assignments = new TreeMap<>();
         for (ScanTablet tablet : requestedTablets) {
-            tablet.chooseNode(router::isAvoided, busyNodeIds).ifPresent(nodeId -> {
+            tablet.chooseNode(router::getReadiness, busyNodeIds).ifPresent(nodeId -> {
                 busyNodeIds.add(nodeId);
                 assignments.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(tablet);
             });
@@ -152,19 +158,8 @@ public final class DistributedScan {
         if (failure != null) {
             return;
         }
-        List<ScanRequest.TabletVersion> versions =
-                assigned.stream().map(ScanTablet::getVersion).toList();
-        var request = new ScanRequest.Start(
-                environment.random().nextLong(),
-                router.getClusterEpoch(),
-                fragment,
-                versions,
-                getRemainingTime(),
-                Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount),
-                cpuMeter.getQueryId());
-        var attempt =
-                new ScanAttempt(new RemoteScan(router, scheduler, nodeId, request, config.windowBytes()), assigned);
-
+        int firstPageBytes = Math.ceilDiv(config.windowBytes(), isSplit ? ScanBuffer.MAX_READ_AHEAD_COUNT : nodeCount);
+        var attempt = new ScanAttempt(createScan(nodeId, assigned, firstPageBytes), assigned);
         assigned.forEach(tablet -> tablet.addAttempt(attempt));
         router.countRequest(reason);
         attempts.startAttempt(
@@ -174,13 +169,32 @@ public final class DistributedScan {
                 error -> retryAttempt(attempt, error));
     }
 
+    private RemoteScan createScan(NodeId nodeId, List<ScanTablet> assigned, int firstPageBytes) {
+        var request = new ScanRequest.Start(
+                environment.random().nextLong(),
+                router.getClusterEpoch(),
+                fragment,
+                assigned.stream().map(ScanTablet::getVersion).toList(),
+                getRemainingTime(),
+                firstPageBytes,
+                cpuMeter.getQueryId());
+        return new RemoteScan(router, scheduler, nodeId, request, config.windowBytes());
+    }
+
+    /// Returns whether an answer that arrives now is faster than another node's, or too fast to notice.
+    private boolean isTimely(RemoteScan scan) {
+        return tablets.stream().anyMatch(tablet -> !tablet.isAccepted())
+                || scheduler.getNanoTime() - scan.getStartNanos()
+                        <= config.hedgeDelay().toNanos() / 2;
+    }
+
     /// Completes when the whole result has arrived, or no more of it may be buffered.
     private CompletableFuture<Void> bufferPages(ScanAttempt attempt) {
         return fetchPage(attempt)
                 .thenCompose(_ -> !attempt.scan().isComplete()
                                 && attempts.getPendingKeys().contains(attempt)
                                 && fitsBuffer(attempt)
-                        ? bufferPages(attempt)
+                        ? buffer.waitForCapacity(attempt).thenCompose(_ -> bufferPages(attempt))
                         : CompletableFuture.allOf());
     }
 
@@ -198,10 +212,7 @@ public final class DistributedScan {
 
     private boolean fitsBuffer(ScanAttempt attempt) {
         return isCombined()
-                ? streamAttempts()
-                                .mapToLong(other -> other.scan().getBufferedBytes())
-                                .sum()
-                        <= config.maxCombinedResultBytes()
+                ? !buffer.needsSplit()
                 : attempt.scan().getBufferedBytes() <= config.maxBufferedResultBytes();
     }
 
@@ -237,9 +248,12 @@ public final class DistributedScan {
             for (ScanAttempt competitor : tablet.copyPendingAttempts()) {
                 discardAttempt(competitor);
                 if (competitor.scan().getStartNanos() - startNanos < 0) {
-                    router.getPeerHealth().suspectNode(competitor.scan().getNodeId());
+                    router.suspectNode(competitor.scan().getNodeId());
                 }
             }
+        }
+        if (isTimely(attempt.scan())) {
+            router.recordTimelyScan(attempt.scan().getNodeId());
         }
         sendMissingAttempts();
         // The other nodes have about as much work, so they get twice this node's time.
@@ -257,19 +271,20 @@ public final class DistributedScan {
             failScan(error);
             return;
         }
-        router.getPeerHealth().suspectNode(attempt.scan().getNodeId());
+        router.suspectNode(attempt.scan().getNodeId());
         boolean hasUntriedReplicas = attempt.tablets().stream().allMatch(ScanTablet::hasUntriedReplica);
         scheduler.schedule(hasUntriedReplicas ? Duration.ZERO : config.retryDelay(), this::sendMissingAttempts);
     }
 
     private void sendMissingAttempts() {
+        buffer.resumeAttempts();
         List<ScanTablet> missing =
                 tablets.stream().filter(ScanTablet::needsAttempt).toList();
         if (isSplit) {
             int requestedCount = unreadTabletCount - missing.size();
             sendAttempts(
                     missing.subList(
-                            0, Math.clamp(MAX_READ_AHEAD_TABLET_COUNT - (long) requestedCount, 0, missing.size())),
+                            0, Math.clamp(ScanBuffer.MAX_READ_AHEAD_COUNT - (long) requestedCount, 0, missing.size())),
                     "split");
         } else {
             sendAttempts(missing, "retry");
@@ -290,8 +305,9 @@ public final class DistributedScan {
     }
 
     private void sendHedges(Duration delay, int refusalCount) {
-        List<ScanTablet> hedgeable =
-                tablets.stream().filter(ScanTablet::canHedge).toList();
+        List<ScanTablet> hedgeable = tablets.stream()
+                .filter(tablet -> tablet.canHedge(buffer::isPaused))
+                .toList();
         if (hedgeable.isEmpty() || router.getHedgeBudget().tryTakeToken(refusalCount)) {
             sendAttempts(hedgeable, "hedge");
             scheduleHedge(attempts.getPendingKeys().isEmpty() ? delay : delay.multipliedBy(2));
@@ -305,6 +321,7 @@ public final class DistributedScan {
     private void removePending(ScanAttempt attempt) {
         attempt.tablets().forEach(tablet -> tablet.removeAttempt(attempt));
         attempts.discardAttempt(attempt);
+        buffer.removeAttempt(attempt);
     }
 
     private void discardAttempt(ScanAttempt attempt) {
@@ -353,10 +370,7 @@ public final class DistributedScan {
 
     private void updateMemoryUsage() {
         try {
-            memory.setSizeBytes(readerBytes
-                    + streamAttempts()
-                            .mapToLong(attempt -> attempt.scan().getReservedBytes())
-                            .sum());
+            memory.setSizeBytes(readerBytes + buffer.getReservedBytes());
         } catch (CinderException exceeded) {
             failScan(exceeded);
         }
@@ -368,6 +382,7 @@ public final class DistributedScan {
             streamAttempts().toList().forEach(this::discardAttempt);
             attempts.discardAll();
             acceptedAttempts.clear();
+            shadowScans.forEach(RemoteScan::close);
             memory.close();
             completeRead();
         }

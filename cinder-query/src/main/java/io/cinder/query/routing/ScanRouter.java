@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.PeerHealth;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /// Starts distributed scans, and tells them which nodes to avoid. Event loop.
 public final class ScanRouter {
@@ -45,7 +47,7 @@ public final class ScanRouter {
         hedgeBudget = new HedgeBudget(environment.scheduler().getNanoTime());
         requestCount = Counter.builder()
                 .name("cinder_query_scan_requests_total")
-                .help("Scans sent to nodes, by reason: first, split, hedge or retry")
+                .help("Scans sent to nodes, by reason: first, split, hedge, retry or shadow")
                 .labelNames("reason")
                 .withoutExemplars()
                 .register(registry);
@@ -91,10 +93,41 @@ public final class ScanRouter {
         return peerHealth;
     }
 
-    boolean isAvoided(NodeId nodeId) {
-        return !peerHealth.isHealthy(nodeId)
-                || findNode.apply(nodeId)
-                        .filter(node -> slowStart.isSkipped(node.incarnation()))
-                        .isPresent();
+    Readiness getReadiness(NodeId nodeId) {
+        return findNode.apply(nodeId)
+                .map(node -> slowStart.updateReadiness(node.incarnation(), peerHealth.isHealthy(nodeId)))
+                .orElse(Readiness.UNHEALTHY);
+    }
+
+    void suspectNode(NodeId nodeId) {
+        peerHealth.suspectNode(nodeId);
+        // The suspicion may expire before the next scan.
+        findNode.apply(nodeId).ifPresent(node -> slowStart.updateReadiness(node.incarnation(), /* isHealthy= */ false));
+    }
+
+    void recordTimelyScan(NodeId nodeId) {
+        slowStart.recordTimelyScan(nodeId);
+    }
+
+    /// Runs `scan` until its first page if [SlowStart] requests a shadow scan for its node, and then returns it.
+    Optional<RemoteScan> tryStartShadowScan(RemoteScan scan, Predicate<RemoteScan> isTimely) {
+        NodeId nodeId = scan.getNodeId();
+        if (getReadiness(nodeId) != Readiness.WARMING_UP || !slowStart.tryStartShadowScan(nodeId)) {
+            return Optional.empty();
+        }
+        countRequest("shadow");
+        Futures.addCallback(
+                scan.requestPage().whenComplete((_, _) -> {
+                    scan.close();
+                    slowStart.endShadowScan(nodeId);
+                }),
+                environment.scheduler(),
+                _ -> {
+                    if (isTimely.test(scan)) {
+                        recordTimelyScan(nodeId);
+                    }
+                },
+                _ -> {});
+        return Optional.of(scan);
     }
 }

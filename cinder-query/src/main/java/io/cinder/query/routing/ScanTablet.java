@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /// The attempts of one tablet in a [DistributedScan], which decide its next replica. Event loop.
@@ -37,14 +38,18 @@ final class ScanTablet {
         return new ScanRequest.TabletVersion(target.tabletId(), target.version(), target.excludesOwnBucket());
     }
 
-    Optional<NodeId> chooseNode(Predicate<NodeId> isAvoided, Multiset<NodeId> busyNodeIds) {
+    Optional<NodeId> chooseNode(Function<NodeId, Readiness> getReadiness, Multiset<NodeId> busyNodeIds) {
         return target.nodeIds().stream()
-                .filter(nodeId -> pendingAttempts.stream()
-                        .noneMatch(attempt -> attempt.scan().getNodeId().equals(nodeId)))
+                .filter(nodeId -> !hasAttemptOn(nodeId))
                 .min(Comparator.<NodeId>comparingInt(nodeId -> Collections.frequency(failedNodeIds, nodeId))
-                        .thenComparing(isAvoided::test)
+                        .thenComparing(getReadiness)
                         .thenComparing(nodeId -> !nodeId.equals(preferredNodeId))
                         .thenComparingInt(busyNodeIds::count));
+    }
+
+    boolean hasAttemptOn(NodeId nodeId) {
+        return pendingAttempts.stream()
+                .anyMatch(attempt -> attempt.scan().getNodeId().equals(nodeId));
     }
 
     void addAttempt(ScanAttempt attempt) {
@@ -76,8 +81,9 @@ final class ScanTablet {
         return !isAccepted && pendingAttempts.isEmpty();
     }
 
-    boolean canHedge() {
+    boolean canHedge(Predicate<ScanAttempt> isPaused) {
         return !pendingAttempts.isEmpty()
+                && pendingAttempts.stream().noneMatch(isPaused)
                 && pendingAttempts.size() < target.nodeIds().size();
     }
 

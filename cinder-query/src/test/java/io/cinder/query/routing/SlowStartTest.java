@@ -8,22 +8,40 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SlowStartTest {
+    private static final NodeId NODE_ID = new NodeId(1);
+
     private final SlowStart slowStart = new SlowStart();
 
     @Test
-    void raisesTheShareOfARestartedNodeOver30Seconds() {
-        assertThat(countScansOf100(1, 0)).isEqualTo(100);
-        assertThat(countScansOf100(2, 10)).isZero();
-        assertThat(countScansOf100(2, 25)).isBetween(23, 27);
-        assertThat(countScansOf100(2, 40)).isEqualTo(100);
+    void raisesShareOfShadowScansOfRestartedNodeOver20Seconds() {
+        assertThat(startScan(1, 0)).isEqualTo(Readiness.READY);
+        assertThat(countShadowScansOf100(10)).isZero();
+        assertThat(countShadowScansOf100(20)).isBetween(23, 27);
+        assertThat(startScan(2, 29)).isEqualTo(Readiness.WARMING_UP);
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(startScan(2, 30)).isEqualTo(Readiness.WARMING_UP);
+            slowStart.recordTimelyScan(NODE_ID);
+        }
+        assertThat(startScan(2, 30)).isEqualTo(Readiness.READY);
     }
 
-    private int countScansOf100(int incarnationNumber, int elapsedSeconds) {
+    private int countShadowScansOf100(int elapsedSeconds) {
         int scanCount = 0;
         for (int index = 0; index < 100; index++) {
-            slowStart.recordScan(Duration.ofSeconds(elapsedSeconds).toNanos());
-            scanCount += slowStart.isSkipped(new NodeIncarnation(new NodeId(1), incarnationNumber)) ? 0 : 1;
+            assertThat(startScan(2, elapsedSeconds)).isEqualTo(Readiness.WARMING_UP);
+            if (slowStart.tryStartShadowScan(NODE_ID)) {
+                scanCount++;
+                assertThat(slowStart.tryStartShadowScan(NODE_ID)).isFalse();
+                slowStart.endShadowScan(NODE_ID);
+                slowStart.recordTimelyScan(NODE_ID);
+            }
         }
         return scanCount;
+    }
+
+    private Readiness startScan(int incarnationNumber, int elapsedSeconds) {
+        slowStart.recordScan(Duration.ofSeconds(elapsedSeconds).toNanos());
+        return slowStart.updateReadiness(new NodeIncarnation(NODE_ID, incarnationNumber), /* isHealthy= */ true);
     }
 }
