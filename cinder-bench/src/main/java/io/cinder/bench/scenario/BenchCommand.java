@@ -104,20 +104,22 @@ public final class BenchCommand extends BaseCommand {
             return;
         }
         getErrorOutput().printf("Warming up for %d s...%n", options.warmup.toSeconds());
-        runOnNewTable(context, "warmup", options.warmup);
+        runUnmeasured(context, "warmup", options.warmup);
     }
 
     private void setRateFromCapacity(BenchContext context) {
         getErrorOutput().println("Measuring the capacity...");
-        double capacity = runOnNewTable(context, "capacity", CAPACITY_DURATION).getRatePerSecond();
+        double capacity = runUnmeasured(context, "capacity", CAPACITY_DURATION).getRatePerSecond();
         options.pushesPerSecond = options.utilization * capacity;
         context.report().addFigure("capacityLoadsPerSecond", capacity);
         context.report().addSetting("rate", options.pushesPerSecond);
     }
 
     /// Returns the pushes.
-    private RequestSamples runOnNewTable(BenchContext context, String tableName, Duration duration) {
-        SalesTable table = context.database().createTable(tableName, options.getShape(), ~options.seed);
+    private RequestSamples runUnmeasured(BenchContext context, String tableName, Duration duration) {
+        SalesTable table = options.scenario.hasLatencyBaseline()
+                ? context.table()
+                : context.database().createTable(tableName, options.getShape(), ~options.seed);
         Traffic traffic = context.startTraffic(table, context.getNodeIndexes(), Long.MAX_VALUE);
         try (traffic) {
             traffic.runFor(duration);

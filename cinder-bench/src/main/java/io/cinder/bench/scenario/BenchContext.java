@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /// What a scenario works with, and the steps that several scenarios share.
 ///
-/// @param table the measured table, which starts empty
+/// @param table the measured table, which starts empty unless the scenario has a [LatencyBaseline]
 /// @param localCluster absent for a cluster that is known only by its URLs
 record BenchContext(
         BenchOptions options,

@@ -109,7 +109,7 @@ final class BenchOptions {
             names = "--warmup",
             defaultValue = "20s",
             paramLabel = "DURATION",
-            description = "Unmeasured load on another table first. Default: ${DEFAULT-VALUE}.")
+            description = "Unmeasured load first. Default: ${DEFAULT-VALUE}.")
     Duration warmup = Duration.ZERO;
 
     @Option(

@@ -79,7 +79,7 @@ record DayScenario(BenchContext context) {
                 .map(HistoryEvent::interval)
                 .map(fault -> pushes.selectOverlapping(
                         originNanos + fault.startNanos(),
-                        originNanos + fault.endNanos() + ControlRun.RECOVERY_WINDOW.toNanos()))
+                        originNanos + fault.endNanos() + LatencyBaseline.RECOVERY_WINDOW.toNanos()))
                 .mapToDouble(window -> window.getPercentileMillis(99))
                 .toArray();
 

@@ -73,7 +73,7 @@ record FileLoadScenario(BenchContext context) {
     private void measureBesidePushes(SalesFiles files) {
         SalesTable table = context.database().createTable("files_beside_pushes", LARGE_SHAPE, context.options().seed);
         try (Traffic traffic = startPeakTraffic(context.table())) {
-            traffic.runFor(context.options().getDuration());
+            var baseline = LatencyBaseline.measure(context, traffic);
             long startNanos = System.nanoTime();
             double megabytes = files.loadInto(context.database(), table, files.getFileCount());
             long commitNanos = System.nanoTime();
@@ -82,14 +82,14 @@ record FileLoadScenario(BenchContext context) {
                             "mbPerSecondBesidePushes",
                             megabytes / Waits.getSecondsSince(startNanos),
                             MIN_MEGABYTES_PER_NODE_SECOND * context.database().getNodeCount());
-            traffic.runFor(ControlRun.RECOVERY_WINDOW);
+            traffic.runFor(LatencyBaseline.RECOVERY_WINDOW);
             long endNanos = System.nanoTime();
             traffic.stop();
             table.checkAllReplicas();
 
-            var control = ControlRun.run(context, traffic, endNanos, this::startPeakTraffic);
-            control.reportWindow("", startNanos, commitNanos, Double.MAX_VALUE);
-            control.reportWindow("Recovery", commitNanos, endNanos, Double.MAX_VALUE);
+            baseline.reportHealthyPhase();
+            baseline.reportWindow("", startNanos, commitNanos, Double.MAX_VALUE);
+            baseline.reportWindow("Recovery", commitNanos, endNanos, Double.MAX_VALUE);
             context.report().addExpectingZero("retryCount", traffic.getPushes().getFailureCount());
             context.report()
                     .addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());

@@ -3,15 +3,13 @@ package io.cinder.bench.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.bench.workload.RequestSamples;
-import io.cinder.bench.workload.SalesTable;
 import io.cinder.bench.workload.Traffic;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 
-/// Compares the latency on the healthy nodes during a node's fault, and while it recovers, with a [ControlRun].
+/// Compares the latency on the healthy nodes during a node's fault, and while it recovers, with its [LatencyBaseline].
 ///
 /// The measured clients use only the healthy nodes throughout. If they also used the faulty one, they would wait for
 /// it and so relieve the others. A separate client with one push a second measures retries after the faulty node.
@@ -44,32 +42,28 @@ record NodeFaultScenario(BenchContext context) {
     private void runPhases(Runnable fault, Runnable recovery) {
         int faultyIndex = context.database().getNodeCount() - 1;
         checkArgument(faultyIndex >= 2, "--scenario=%s needs at least 3 nodes", context.options().scenario);
-        Duration phaseDuration = context.options().getDuration();
-        Function<SalesTable, Traffic> startTraffic =
-                table -> context.startTraffic(table, context.getNodeIndexes().subList(0, faultyIndex), Long.MAX_VALUE);
+        List<Integer> healthyIndexes = context.getNodeIndexes().subList(0, faultyIndex);
         BenchReport report = context.report();
-        try (Traffic traffic = startTraffic.apply(context.table());
+        try (Traffic traffic = context.startTraffic(context.table(), healthyIndexes, Long.MAX_VALUE);
                 Traffic probe = context.createTraffic(context.table(), List.of(faultyIndex))) {
             probe.startOpenLoopPushes(1, Long.MAX_VALUE);
-            traffic.runFor(phaseDuration);
+            var baseline = LatencyBaseline.measure(context, traffic);
             report.addFigure("healthyLoadsPerSecond", traffic.getPushes().getRatePerSecond());
-            double healthyPushMillis = traffic.getPushes().getPercentileMillis(99);
-            report.addFigure("healthyPushP99Ms", healthyPushMillis);
-            report.addFigure("healthyQueryP99Ms", traffic.getQueries().getPercentileMillis(99));
+
             long faultNanos = System.nanoTime();
             fault.run();
             long recoveryNanos = System.nanoTime();
             long readyNanos = context.measureRecovery(recovery);
             report.addWithMaximum("readySeconds", (readyNanos - recoveryNanos) / 1e9, MAX_READY_SECONDS);
-            long endNanos = readyNanos + ControlRun.RECOVERY_WINDOW.toNanos();
+            long endNanos = readyNanos + LatencyBaseline.RECOVERY_WINDOW.toNanos();
             Waits.sleepUntil(endNanos);
             traffic.stop();
             probe.stop();
 
             double maxMillis = context.options().hasFixedRate() ? MAX_FIXED_RATE_P99_MILLIS : Double.MAX_VALUE;
-            var control = ControlRun.run(context, traffic, endNanos, startTraffic);
-            control.reportWindow("Fault", faultNanos, recoveryNanos, maxMillis);
-            control.reportWindow("Recovery", recoveryNanos, endNanos, maxMillis);
+            baseline.reportHealthyPhase();
+            baseline.reportWindow("Fault", faultNanos, recoveryNanos, maxMillis);
+            baseline.reportWindow("Recovery", recoveryNanos, endNanos, maxMillis);
             report.addFigure("pushMaxMs", traffic.getPushes().getPercentileMillis(100));
             report.addExpectingZero("retryCount", traffic.getPushes().getFailureCount());
             report.addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());
@@ -78,7 +72,7 @@ record NodeFaultScenario(BenchContext context) {
                 report.addWithMaximum(
                         "retryOnOtherNodeP99Ms",
                         retries.getPercentileMillis(99),
-                        Math.min(maxMillis, ControlRun.computeLimitMillis(healthyPushMillis)));
+                        Math.min(maxMillis, baseline.getPushLimitMillis()));
             }
         }
     }

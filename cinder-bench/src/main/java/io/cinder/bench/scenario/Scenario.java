@@ -40,6 +40,11 @@ enum Scenario {
         duration = Duration.ofSeconds(durationSeconds);
     }
 
+    /// Returns whether a [LatencyBaseline] sets the limits of this scenario.
+    boolean hasLatencyBaseline() {
+        return this == PAUSE_NODE || this == SLOW_NODE || this == KILL_NODE || this == FILE_LOAD;
+    }
+
     void run(BenchContext context) {
         switch (this) {
             case STEADY -> new SteadyScenario(context).run();

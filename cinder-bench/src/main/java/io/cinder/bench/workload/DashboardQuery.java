@@ -9,6 +9,9 @@ public enum DashboardQuery {
     CATEGORY_TOTALS,
     GRAND_TOTAL;
 
+    /// The sequence of queries repeats after this many.
+    public static final int MIX_PERIOD = 100;
+
     static final int SMALL_STORE_ID = 100;
     static final int LARGEST_STORE_ID = 1;
     static final int ROW_LIMIT = 100;
@@ -18,7 +21,7 @@ public enum DashboardQuery {
     /// Of any 100 consecutive queries, 97 are selective. With a random mix, p99 would depend on whether the slowest
     /// query happened to exceed 1%.
     static DashboardQuery selectQuery(long sequenceNumber) {
-        return switch (Math.floorMod(sequenceNumber, 100)) {
+        return switch (Math.floorMod(sequenceNumber, MIX_PERIOD)) {
             case 99 -> LARGEST_STORE;
             case 66 -> CATEGORY_TOTALS;
             case 33 -> GRAND_TOTAL;

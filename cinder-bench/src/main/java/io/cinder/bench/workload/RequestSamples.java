@@ -1,6 +1,7 @@
 package io.cinder.bench.workload;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -11,6 +12,20 @@ public record RequestSamples(List<RequestSample> samples) {
         return new RequestSamples(samples.stream()
                 .filter(sample -> sample.endNanos() >= startNanos && sample.scheduledNanos() < endNanos)
                 .toList());
+    }
+
+    /// Like [#selectOverlapping], with the preceding requests that make their count a multiple of `periodCount`. Each
+    /// kind of request in a periodic mix then has the same share of every interval.
+    public RequestSamples selectWholePeriods(long startNanos, long endNanos, int periodCount) {
+        List<RequestSample> scheduled = samples.stream()
+                .filter(sample -> sample.scheduledNanos() < endNanos)
+                .sorted(Comparator.comparingLong(RequestSample::scheduledNanos))
+                .toList();
+        int minCount = (int) scheduled.stream()
+                .dropWhile(sample -> sample.endNanos() < startNanos)
+                .count();
+        int firstIndex = Math.max(0, scheduled.size() - Math.ceilDiv(minCount, periodCount) * periodCount);
+        return new RequestSamples(scheduled.subList(firstIndex, scheduled.size()));
     }
 
     /// Selects the requests that were answered in the interval.

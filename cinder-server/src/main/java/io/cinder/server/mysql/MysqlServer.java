@@ -44,8 +44,8 @@ public final class MysqlServer implements Closeable {
     private final Set<PacketChannel> channels = ConcurrentHashMap.newKeySet();
 
     /// A virtual thread would wake three platform threads for each check.
-    private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("mysql-timer").daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("mysql-timer").daemon().factory());
 
     /// Listens on `address`. Unless `tlsFactory` is null, clients must use TLS.
     public MysqlServer(
