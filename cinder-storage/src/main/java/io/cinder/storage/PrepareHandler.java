@@ -1,5 +1,9 @@
 package io.cinder.storage;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -143,10 +147,26 @@ final class PrepareHandler {
                     "The disk of nodeId=%s is full: %s"
                             .formatted(incarnation.nodeId(), disk.getMonitor().describeSpace())));
         }
+        // The append binds the parts of a published commit, which are then no longer pending, and look incomplete.
+        List<Prepare.Confirmation> incompleteParts = findIncompleteParts(transactionId, disk, write);
         return disk.getLog()
                 .appendSegments(transactionId, write.segments)
-                .thenCompose(_ -> fetchIncompleteParts(transactionId, write.confirmations))
+                .thenCompose(_ -> fetchIncompleteParts(transactionId, incompleteParts))
                 .thenRun(() -> write.succeeded = true);
+    }
+
+    /// Returns the confirmations whose parts have segments that are neither on `disk` nor in `write`.
+    private List<Prepare.Confirmation> findIncompleteParts(TransactionId transactionId, StorageDisk disk, DiskWrite write) {
+        Multiset<TabletId> writtenTabletIds = HashMultiset.create(Lists.transform(write.segments, Prepare.PendingSegment::tabletId));
+        List<Prepare.Confirmation> incompleteParts = new ArrayList<>();
+        for (Prepare.Confirmation confirmation : write.confirmations) {
+            TabletId tabletId = confirmation.manifest().tabletId();
+            int storedCount = Collections2.filter(pending.getSegments(new PartId(transactionId, tabletId)), segment -> segment.getDiskIndex() == disk.getIndex()).size();
+            if (storedCount + writtenTabletIds.count(tabletId) < confirmation.manifest().segmentCount()) {
+                incompleteParts.add(confirmation);
+            }
+        }
+        return incompleteParts;
     }
 
     /// Completes like all of `results`, or normally at [#SLOW_DISK_TIMEOUT] after the first success.

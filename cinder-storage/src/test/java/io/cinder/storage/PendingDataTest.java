@@ -64,6 +64,21 @@ class PendingDataTest {
     }
 
     @Test
+    void asksNoPeerForPartThatArrivesAfterItsPublish() {
+        cluster.prepareLoad(load, 0, 1);
+        cluster.commitLoad(load);
+        simulation.runFor(Duration.ofMillis(300));
+        cluster.getNode(0).pause();
+        cluster.getNode(1).pause();
+
+        CompletableFuture<Prepare.Response> response = cluster.sendPrepare(2, load.createLastPrepare(load.segments()));
+        simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(response).isCompleted();
+        cluster.assertReadsAreExact(2);
+    }
+
+    @Test
     void holdsRowsOnceWhenPrepareIsRepeatedBeforeAndAfterPublish() {
         cluster.prepareLoad(load, 0, 0, 1);
         cluster.commitLoad(load);
