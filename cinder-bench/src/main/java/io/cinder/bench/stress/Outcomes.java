@@ -18,6 +18,7 @@ final class Outcomes {
 
     private final Map<String, Multiset<String>> outcomesByClient = new TreeMap<>();
     private final Map<String, String> internalErrorsByClient = new TreeMap<>();
+    private final Map<StressTable, String> lastRefusals = new TreeMap<>();
     private final AtomicLongMap<StressTable> confirmedRowCounts = AtomicLongMap.create();
     private final AtomicLongMap<StressTable> unknownRowCounts = AtomicLongMap.create();
 
@@ -33,7 +34,10 @@ final class Outcomes {
     }
 
     /// @param responses of all attempts with one label
-    void recordPush(StressTable table, long rowCount, List<RawResponse> responses) {
+synchronized     void recordPush(StressTable table, long rowCount, List<RawResponse> responses) {
+if (responses.getLast().allowsRetry()) {
+lastRefusals.put(table, Ascii.truncate(responses.getLast().body(), MAX_QUOTED_LENGTH, "..."));
+}
         if (responses.getLast().hasSucceeded()) {
             confirmedRowCounts.addAndGet(table, rowCount);
         } else if (responses.stream().anyMatch(Outcomes::mayHaveCommitted)) {
@@ -51,6 +55,10 @@ final class Outcomes {
                 .map(error -> "%s got an internal error: %s".formatted(error.getKey(), error.getValue()))
                 .toList();
     }
+
+    synchronized List<String> describeUnloadedBatches() {
+return lastRefusals.entrySet().stream().map(refusal -> "A batch for table=%s was refused until its client stopped: %s".formatted(refusal.getKey().getName(), refusal.getValue())).toList();
+}
 
     synchronized void printTo(PrintWriter output) {
         var table = new TextTable(List.of("Requests", "Outcomes"));

@@ -23,7 +23,10 @@ import java.util.stream.IntStream;
 record StressClient(String name, LocalCluster cluster, LocalProcess node, SplittableRandom random, Outcomes outcomes) {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    private static final int MAX_PUSH_ATTEMPT_COUNT = 3;
+
+/// Outlasts the kinds that hold memory for a fixed time.
+private static final Duration PUSH_RETRY_TIMEOUT = Duration.ofMinutes(3);
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     static void runConcurrently(int taskCount, IntConsumer task) {
@@ -43,8 +46,9 @@ record StressClient(String name, LocalCluster cluster, LocalProcess node, Splitt
         for (Map.Entry<String, String> header : body.headers().entrySet()) {
             request = request.withHeader(header.getKey(), header.getValue());
         }
+long deadlineNanos = System.nanoTime() + PUSH_RETRY_TIMEOUT.toNanos();
         List<RawResponse> responses = new ArrayList<>(List.of(sendRequest(request)));
-        while (responses.getLast().allowsRetry() && responses.size() < MAX_PUSH_ATTEMPT_COUNT && node.isRunning()) {
+        while (responses.getLast().allowsRetry() && System.nanoTime() - deadlineNanos < 0 && node.isRunning()) {
             Waits.sleepFor(RETRY_DELAY);
             responses.add(sendRequest(request));
         }
