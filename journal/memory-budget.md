@@ -62,6 +62,14 @@ Known costs: large requests that compete can all be refused (65 of 65 looping jo
 none has priority. Clients that leave large results unread keep other queries waiting until the write timeout. The
 effect of the accounting on speed was not measured.
 
+## Refusals of admitted loads
+
+The 25 MB push over 1,500 days was refused on all six attempts in two runs, although it loads on an idle node. An admitted
+load asked the pool twice more per chunk: for the few bytes of an incomplete record, and for segments that exceed their
+input. With 23 chunks, some request always met a full pool. A usual record is now charged from the start, and one task at
+a time may overdraw the pool. Repeating a refused task would need a copy of its input, and letting all six tasks overdraw
+more than the free heap. The stress command now retries for three minutes, and fails if a batch has not loaded by then.
+
 ## Overload in the simulation
 
 Worker tasks had no cost and no thread limit, so no simulated load could queue. Production code needed no hooks for a cost

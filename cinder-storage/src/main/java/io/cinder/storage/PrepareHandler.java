@@ -2,8 +2,8 @@ package io.cinder.storage;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -156,13 +156,19 @@ final class PrepareHandler {
     }
 
     /// Returns the confirmations whose parts have segments that are neither on `disk` nor in `write`.
-    private List<Prepare.Confirmation> findIncompleteParts(TransactionId transactionId, StorageDisk disk, DiskWrite write) {
-        Multiset<TabletId> writtenTabletIds = HashMultiset.create(Lists.transform(write.segments, Prepare.PendingSegment::tabletId));
+    private List<Prepare.Confirmation> findIncompleteParts(
+            TransactionId transactionId, StorageDisk disk, DiskWrite write) {
+        Multiset<TabletId> writtenTabletIds =
+                HashMultiset.create(Lists.transform(write.segments, Prepare.PendingSegment::tabletId));
         List<Prepare.Confirmation> incompleteParts = new ArrayList<>();
         for (Prepare.Confirmation confirmation : write.confirmations) {
             TabletId tabletId = confirmation.manifest().tabletId();
-            int storedCount = Collections2.filter(pending.getSegments(new PartId(transactionId, tabletId)), segment -> segment.getDiskIndex() == disk.getIndex()).size();
-            if (storedCount + writtenTabletIds.count(tabletId) < confirmation.manifest().segmentCount()) {
+            int storedCount = Collections2.filter(
+                            pending.getSegments(new PartId(transactionId, tabletId)),
+                            segment -> segment.getDiskIndex() == disk.getIndex())
+                    .size();
+            if (storedCount + writtenTabletIds.count(tabletId)
+                    < confirmation.manifest().segmentCount()) {
                 incompleteParts.add(confirmation);
             }
         }

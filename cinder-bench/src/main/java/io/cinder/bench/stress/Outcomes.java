@@ -34,10 +34,10 @@ final class Outcomes {
     }
 
     /// @param responses of all attempts with one label
-synchronized     void recordPush(StressTable table, long rowCount, List<RawResponse> responses) {
-if (responses.getLast().allowsRetry()) {
-lastRefusals.put(table, Ascii.truncate(responses.getLast().body(), MAX_QUOTED_LENGTH, "..."));
-}
+    synchronized void recordPush(StressTable table, long rowCount, List<RawResponse> responses) {
+        if (responses.getLast().allowsRetry()) {
+            lastRefusals.put(table, Ascii.truncate(responses.getLast().body(), MAX_QUOTED_LENGTH, "..."));
+        }
         if (responses.getLast().hasSucceeded()) {
             confirmedRowCounts.addAndGet(table, rowCount);
         } else if (responses.stream().anyMatch(Outcomes::mayHaveCommitted)) {
@@ -57,8 +57,11 @@ lastRefusals.put(table, Ascii.truncate(responses.getLast().body(), MAX_QUOTED_LE
     }
 
     synchronized List<String> describeUnloadedBatches() {
-return lastRefusals.entrySet().stream().map(refusal -> "A batch for table=%s was refused until its client stopped: %s".formatted(refusal.getKey().getName(), refusal.getValue())).toList();
-}
+        return lastRefusals.entrySet().stream()
+                .map(refusal -> "A batch for table=%s was refused until its client stopped: %s"
+                        .formatted(refusal.getKey().getName(), refusal.getValue()))
+                .toList();
+    }
 
     synchronized void printTo(PrintWriter output) {
         var table = new TextTable(List.of("Requests", "Outcomes"));

@@ -23,9 +23,8 @@ import java.util.stream.IntStream;
 record StressClient(String name, LocalCluster cluster, LocalProcess node, SplittableRandom random, Outcomes outcomes) {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-
-/// Outlasts the kinds that hold memory for a fixed time.
-private static final Duration PUSH_RETRY_TIMEOUT = Duration.ofMinutes(3);
+    /// Outlasts the kinds that hold memory for a fixed time.
+    private static final Duration PUSH_RETRY_TIMEOUT = Duration.ofMinutes(3);
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -46,7 +45,7 @@ private static final Duration PUSH_RETRY_TIMEOUT = Duration.ofMinutes(3);
         for (Map.Entry<String, String> header : body.headers().entrySet()) {
             request = request.withHeader(header.getKey(), header.getValue());
         }
-long deadlineNanos = System.nanoTime() + PUSH_RETRY_TIMEOUT.toNanos();
+        long deadlineNanos = System.nanoTime() + PUSH_RETRY_TIMEOUT.toNanos();
         List<RawResponse> responses = new ArrayList<>(List.of(sendRequest(request)));
         while (responses.getLast().allowsRetry() && System.nanoTime() - deadlineNanos < 0 && node.isRunning()) {
             Waits.sleepFor(RETRY_DELAY);

@@ -80,7 +80,7 @@ public final class StressCommand extends BaseCommand {
         List<String> violations = new StressRun(cluster, seed, getOutput()).runKinds(kinds, roundCount, concurrency);
         violations.forEach(violation -> getOutput().println("FAILED: " + violation));
         if (violations.isEmpty()) {
-            getOutput().println("PASSED: no process ended, the row counts are right, and all memory was released.");
+            getOutput().println("PASSED: no process ended, every batch loaded once, and all memory was released.");
         }
         return violations.isEmpty() ? 0 : 1;
     }

@@ -69,7 +69,7 @@ final class StressRun {
         createClient("checks", random).sendSql("DROP DATABASE " + StressTable.DATABASE + " FORCE");
         violations.addAll(waitUntilEmpty(this::findReservedMemory));
         violations.addAll(outcomes.describeInternalErrors());
-violations.addAll(outcomes.describeUnloadedBatches());
+        violations.addAll(outcomes.describeUnloadedBatches());
         violations.addAll(findEndedProcesses());
         return violations;
     }

@@ -13,8 +13,11 @@ final class InputFeeder {
     /// The approximate heap size of the objects of one load.
     private static final int LOAD_OVERHEAD_BYTES = 8 << 10;
 
+    /// Charged from the start, so that a load with usual records needs no more state, and no full pool can end it.
+    private static final int MIN_RETAINED_BYTES = 4 << 10;
+
     /// The memory of a load that waits for admission.
-    static final int MAX_WAITING_BYTES = LOAD_OVERHEAD_BYTES + 2 * InputQueue.PREFETCH_BYTES;
+    static final int MAX_WAITING_BYTES = LOAD_OVERHEAD_BYTES + MIN_RETAINED_BYTES + 2 * InputQueue.PREFETCH_BYTES;
 
     /// A part, and the bytes that the load's account holds for it.
     record ReservedPart(InputPart part, long reservedBytes) {}
@@ -78,7 +81,7 @@ final class InputFeeder {
     void setRetainedBytes(long retainedBytes) {
         account.setStateBytes(LOAD_OVERHEAD_BYTES
                 + Math.min(2L * InputQueue.PREFETCH_BYTES, input.getMaxRemainingBytes())
-                + retainedBytes);
+                + Math.max(MIN_RETAINED_BYTES, retainedBytes));
     }
 
     /// Continues to read, if there is memory.

@@ -10,6 +10,7 @@ import io.cinder.core.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
 /// Limits the running tasks of loads, because each needs a [TaskWorkspace]. It belongs to the event loop.
@@ -27,6 +28,7 @@ final class TaskQueue {
     private final long maxRunningCount;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> backlogTasks = new ArrayDeque<>();
+    private final ReentrantLock overdraftLock = new ReentrantLock(/* fair= */ true);
     private int runningCount;
     private int runningBacklogCount;
 
@@ -64,7 +66,7 @@ final class TaskQueue {
     }
 
     private <T> T runTask(Function<TaskWorkspace, T> task, TaskWorkspace workspace) {
-        try (MemoryReservation output = pool.openReservation("the segments of a chunk")) {
+        try (var output = new OutputMemory(pool, overdraftLock)) {
             workspace.setOutputMemory(output);
             return task.apply(workspace);
         }

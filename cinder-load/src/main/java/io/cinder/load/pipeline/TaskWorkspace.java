@@ -3,7 +3,6 @@ package io.cinder.load.pipeline;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Multimaps;
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.ChunkParser;
@@ -42,7 +41,7 @@ public final class TaskWorkspace {
     private List<Column> batchColumns = List.of();
     private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
     private boolean hasUnknownState;
-    private @Nullable MemoryReservation outputMemory;
+    private @Nullable OutputMemory outputMemory;
 
     public TaskWorkspace(int chunkBytes) {
         this.chunkBytes = chunkBytes;
@@ -80,9 +79,9 @@ public final class TaskWorkspace {
         return merged;
     }
 
-    /// Sets the reservation of the current task for [#reserveOutput].
-    void setOutputMemory(MemoryReservation reservation) {
-        outputMemory = reservation;
+    /// Sets the memory of the current task for [#reserveOutput].
+    void setOutputMemory(OutputMemory memory) {
+        outputMemory = memory;
     }
 
     /// Charges the task's segments beyond the size of a chunk, which its input covers. Throws if memory is exhausted.

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
@@ -270,6 +273,26 @@ class LoadPipelineTest {
 
     @Test
     void boundsSegmentsOfShortRowsForWideTableWithManyPartitions() {
+        Load load = startSparseLoad();
+
+        assertThat(measurePeakMemory()).isLessThan(48L << 20);
+        load.assertLoadsAllRows(100_000);
+        // Without merges, nearly every row would be a segment.
+        assertThat(load.segments).hasSizeLessThan(10_000);
+    }
+
+    @Test
+    void finishesAdmittedLoadWhileOthersHoldAllMemory() {
+        Load load = startSparseLoad();
+        MemoryPool pool = process.getEnvironment().memory().getPool(MemoryShare.LOAD);
+
+        try (MemoryReservation others = pool.openReservation("other loads")) {
+            others.forceAddBytes(pool.getLimitBytes());
+            load.assertLoadsAllRows(100_000);
+        }
+    }
+
+    private Load startSparseLoad() {
         pipelines = new PipelineFactory(
                 process.getEnvironment(), PipelineConfig.forMachine(512 << 20, 8), new PrometheusRegistry());
         List<Column> columns = new ArrayList<>(table.schema().columns());
@@ -283,13 +306,8 @@ class LoadPipelineTest {
         String rows = IntStream.range(0, 100_000)
                 .mapToObj(id -> id + "," + LocalDate.ofEpochDay(id % 1_500) + "\n")
                 .collect(Collectors.joining());
-        var load = new Load(
+        return new Load(
                 rows.getBytes(UTF_8), Map.of("columns", "id," + columns.get(1).name()), 0);
-
-        assertThat(measurePeakMemory()).isLessThan(48L << 20);
-        load.assertLoadsAllRows(100_000);
-        // Without merges, nearly every row would be a segment.
-        assertThat(load.segments).hasSizeLessThan(10_000);
     }
 
     private long measurePeakMemory() {
