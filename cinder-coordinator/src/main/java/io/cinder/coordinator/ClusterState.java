@@ -105,6 +105,7 @@ record ClusterState(
         new FileLoadCommands(
                         store, catalog, allocator, transactionCommands, committer, fileLoads, conflicts, authorizer)
                 .registerHandlers(handlers);
+        allocator.registerHandlers(handlers);
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new FeatureLevelCommands(store, nodes, catalog).registerHandlers(handlers);

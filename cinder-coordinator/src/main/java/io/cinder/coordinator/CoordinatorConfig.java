@@ -13,6 +13,7 @@ import java.time.Duration;
 /// @param snapshotRetention how long queries can read an earlier snapshot
 /// @param publishFeedBytes the heap for recent publish events
 /// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments or events ends
+/// @param targetTabletBytes the mean tablet size in the last stripe of a partition at which another is added
 public record CoordinatorConfig(
         Duration taskInterval,
         Duration nodeTimeout,
@@ -22,7 +23,8 @@ public record CoordinatorConfig(
         Duration historyRetention,
         Duration snapshotRetention,
         int publishFeedBytes,
-        int assignmentPageSize) {
+        int assignmentPageSize,
+        long targetTabletBytes) {
     public static final CoordinatorConfig DEFAULT = new CoordinatorConfig(
             // Half a heartbeat interval.
             Duration.ofMillis(250),
@@ -41,5 +43,7 @@ public record CoordinatorConfig(
             // 18 s of 40,000 loads a minute on 32 tablets each, which exceeds the node timeout.
             32 << 20,
             // About 300 KB, and a few milliseconds of the event loop. Most nodes need one page.
-            10_000);
+            10_000,
+            // Two sources then supply the tablets of 32 neighboring partitions in 5 minutes.
+            10_000_000_000L);
 }

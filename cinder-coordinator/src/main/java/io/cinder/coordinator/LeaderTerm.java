@@ -19,6 +19,7 @@ import io.cinder.coordinator.replication.MovePlan;
 import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.NodeEvacuator;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
+import io.cinder.coordinator.replication.StripePlanner;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
@@ -114,6 +115,7 @@ final class LeaderTerm {
                         moves,
                         config.nodeTimeout()),
                 moves,
+                new StripePlanner(usage, config.targetTabletBytes()),
                 new MoveSupervisor(
                         state.nodes(), state.tablets(), heartbeats, preparedParts, config.tabletRemovalDelay()),
                 routineTasks::runPass,

@@ -86,7 +86,12 @@ final class CoordinatorFixture {
         call(new CreateDatabase(createRequestId(), DATABASE, false));
     }
 
+    /// Its partitions keep their tablet counts.
     static CoordinatorConfig createConfig(int assignmentPageSize) {
+        return createConfig(assignmentPageSize, Long.MAX_VALUE);
+    }
+
+    static CoordinatorConfig createConfig(int assignmentPageSize, long targetTabletBytes) {
         return new CoordinatorConfig(
                 Duration.ofMillis(250),
                 Duration.ofSeconds(4),
@@ -96,7 +101,8 @@ final class CoordinatorFixture {
                 Duration.ofSeconds(60),
                 Duration.ofSeconds(40),
                 30_000,
-                assignmentPageSize);
+                assignmentPageSize,
+                targetTabletBytes);
     }
 
     <R> R call(LeaderRequest<R> request) {

@@ -28,7 +28,17 @@ final class PlacementFixture {
     }
 
     PlacementFixture(int nodeCount, int featureLevel) {
-        cluster = new CoordinatorFixture(nodeCount, CoordinatorFixture.CONFIG, featureLevel);
+        this(new CoordinatorFixture(nodeCount, CoordinatorFixture.CONFIG, featureLevel));
+    }
+
+    private PlacementFixture(CoordinatorFixture cluster) {
+        this.cluster = cluster;
+    }
+
+    static PlacementFixture createWithStripes(int nodeCount, int featureLevel) {
+        CoordinatorConfig config = CoordinatorFixture.createConfig(
+                CoordinatorFixture.CONFIG.assignmentPageSize(), CoordinatorConfig.DEFAULT.targetTabletBytes());
+        return new PlacementFixture(new CoordinatorFixture(nodeCount, config, featureLevel));
     }
 
     ScriptedNode addNode() {
@@ -56,6 +66,26 @@ final class PlacementFixture {
                         .toList());
     }
 
+    /// Reports the sizes of `tablets` once before and once after their growth, and lets the leader react.
+    void writeBytes(List<TabletDescriptor> tablets, long byteCount) {
+        ScriptedNode reporter = cluster.nodes.getFirst();
+        for (long addedBytes : List.of(0L, byteCount)) {
+            reporter.sizeReport = new Heartbeat.SizeReport(
+                    Long.MAX_VALUE,
+                    tablets.stream()
+                            .map(tablet -> new Heartbeat.ReplicaSize(
+                                    tablet.id(), sizes.merge(tablet.id(), addedBytes, Long::sum)))
+                            .toList());
+            cluster.call(reporter.createHeartbeat(0));
+        }
+        reporter.sizeReport = Heartbeat.SizeReport.EMPTY;
+        cluster.advanceSeconds(1);
+    }
+
+    long getSizeBytes(TabletDescriptor tablet) {
+        return sizes.getOrDefault(tablet.id(), 0L);
+    }
+
     List<Set<NodeId>> listReplicaSets(TableDescriptor table, int day) {
         return cluster.readTable(table).partitions().get(TimeUnit.DAYS.toMicros(day)).descriptor().tablets().stream()
                 .map(tablet -> Set.copyOf(tablet.replicaNodeIds()))
@@ -76,7 +106,7 @@ final class PlacementFixture {
         return cluster.nodes.stream()
                 .map(node -> tablets.stream()
                                 .filter(tablet -> tablet.replicaNodeIds().contains(node.getId()))
-                                .mapToLong(tablet -> sizes.getOrDefault(tablet.id(), 0L))
+                                .mapToLong(this::getSizeBytes)
                                 .sum()
                         / GB)
                 .toList();

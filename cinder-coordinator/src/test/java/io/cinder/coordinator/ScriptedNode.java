@@ -26,6 +26,7 @@ final class ScriptedNode {
     NodeIncarnation incarnation;
     RegisterNode registration;
     ClusterIdentity cluster;
+    String rack;
     boolean silent;
     Heartbeat.SizeReport sizeReport = Heartbeat.SizeReport.EMPTY;
     long capacityBytes = 1L << 40;
@@ -40,6 +41,7 @@ final class ScriptedNode {
     ScriptedNode(CoordinatorFixture fixture, String name) {
         this.fixture = fixture;
         this.name = name;
+        this.rack = name;
         this.process = fixture.simulation.addProcess(name);
         restart();
         sendHeartbeats();
@@ -56,7 +58,7 @@ final class ScriptedNode {
                 name,
                 process.getAddress(),
                 2,
-                name,
+                rack,
                 fixture.call(new GetIncarnationNumber(name)).incarnationNumber(),
                 supportedFeatureLevel);
         RegisterNode.Response response = fixture.call(registration);

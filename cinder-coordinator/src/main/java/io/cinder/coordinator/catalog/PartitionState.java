@@ -3,15 +3,21 @@ package io.cinder.coordinator.catalog;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.Stripes;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// One partition in memory, with the versions of its tablets. Only this package changes it, on the event loop.
 public final class PartitionState {
-    /// @param firstTabletId the tablet of bucket 0; the others follow consecutively
+    /// @param firstTabletId the start of the first stripe; the IDs in a stripe are consecutive
+    /// @param tabletCount of each stripe
     /// @param layoutIndex the log index of the partition's creation, or of the last change to its placement
     /// @param dropLogTimeMillis meaningful only if `dropped`
+    /// @param addedStripeStartIds the first tablet of each further stripe
     record Stored(
             PartitionId id,
             TableId tableId,
@@ -20,17 +26,38 @@ public final class PartitionState {
             int tabletCount,
             long layoutIndex,
             boolean dropped,
-            long dropLogTimeMillis) {
+            long dropLogTimeMillis,
+            List<TabletId> addedStripeStartIds) {
         Stored withLayoutIndex(long logIndex) {
-            return new Stored(id, tableId, key, firstTabletId, tabletCount, logIndex, dropped, dropLogTimeMillis);
+            return withState(logIndex, dropped, dropLogTimeMillis);
         }
 
         Stored markActive() {
-            return new Stored(id, tableId, key, firstTabletId, tabletCount, layoutIndex, false, 0);
+            return withState(layoutIndex, false, 0);
         }
 
         Stored markDropped(long logTimeMillis) {
-            return new Stored(id, tableId, key, firstTabletId, tabletCount, layoutIndex, true, logTimeMillis);
+            return withState(layoutIndex, true, logTimeMillis);
+        }
+
+        Stored addStripe(TabletId startId) {
+            List<TabletId> startIds = Stream.concat(addedStripeStartIds.stream(), Stream.of(startId))
+                    .toList();
+            return new Stored(
+                    id, tableId, key, firstTabletId, tabletCount, layoutIndex, dropped, dropLogTimeMillis, startIds);
+        }
+
+        private Stored withState(long logIndex, boolean isDropped, long logTimeMillis) {
+            return new Stored(
+                    id,
+                    tableId,
+                    key,
+                    firstTabletId,
+                    tabletCount,
+                    logIndex,
+                    isDropped,
+                    logTimeMillis,
+                    addedStripeStartIds);
         }
     }
 
@@ -38,8 +65,8 @@ public final class PartitionState {
     static final long STAGED_DROP_TIME_MILLIS = Long.MAX_VALUE;
 
     private final TableState table;
-    private final List<TabletState> tablets;
-    private final long[] tabletVersions;
+    private List<TabletState> tablets = List.of();
+    private long[] tabletVersions = {};
     private Stored stored;
     private long lastCommitIndex;
     private long rowCount;
@@ -47,10 +74,7 @@ public final class PartitionState {
     PartitionState(TableState table, Stored stored, List<TabletPlacement> placements) {
         this.table = table;
         this.stored = stored;
-        this.tabletVersions = new long[placements.size()];
-        this.tablets = IntStream.range(0, placements.size())
-                .mapToObj(bucketIndex -> new TabletState(this, bucketIndex, placements.get(bucketIndex)))
-                .toList();
+        addTablets(placements);
     }
 
     public PartitionId getId() {
@@ -65,9 +89,21 @@ public final class PartitionState {
         return table;
     }
 
-    /// Returns the tablets by bucket.
+    /// Returns the tablets of all [Stripes].
     public List<TabletState> getTablets() {
         return tablets;
+    }
+
+    /// Returns the tablets for new rows by bucket; see [Stripes#getWriteStartIndex].
+    public List<TabletState> getWriteStripe(long sequenceNumber) {
+        int startIndex = getStripes().getWriteStartIndex(sequenceNumber);
+        return tablets.subList(startIndex, startIndex + stored.tabletCount());
+    }
+
+    public boolean canAddStripe() {
+        return !isDropped()
+                && table.getDescriptor().getSchema().hasSharedTablets()
+                && getStripes().canAddStripe();
     }
 
     /// Returns whether the partition has left its table. Its tablets stay for running queries, and accept no commit.
@@ -114,20 +150,34 @@ public final class PartitionState {
         return Math.max(lastCommitIndex, stored.layoutIndex());
     }
 
-    long getTabletVersion(int bucketIndex) {
-        return tabletVersions[bucketIndex];
+    long getTabletVersion(int tabletIndex) {
+        return tabletVersions[tabletIndex];
     }
 
     public long[] copyTabletVersions() {
         return tabletVersions.clone();
     }
 
+    /// Returns the new tablets.
+    List<TabletState> addTablets(List<TabletPlacement> placements) {
+        int startIndex = tablets.size();
+        var extended = new ArrayList<>(tablets);
+        placements.forEach(placement -> extended.add(new TabletState(this, extended.size(), placement)));
+        tablets = List.copyOf(extended);
+        tabletVersions = Arrays.copyOf(tabletVersions, tablets.size());
+        return tablets.subList(startIndex, tablets.size());
+    }
+
     void addRows(long addedRowCount) {
         rowCount += addedRowCount;
     }
 
-    void raiseTabletVersion(int bucketIndex, long version, long commitIndex) {
-        tabletVersions[bucketIndex] = Math.max(tabletVersions[bucketIndex], version);
+    void raiseTabletVersion(int tabletIndex, long version, long commitIndex) {
+        tabletVersions[tabletIndex] = Math.max(tabletVersions[tabletIndex], version);
         lastCommitIndex = Math.max(lastCommitIndex, commitIndex);
+    }
+
+    private Stripes getStripes() {
+        return new Stripes(tablets.size(), stored.tabletCount());
     }
 }

@@ -129,14 +129,7 @@ public final class TabletDirectory {
 
     /// Adds an empty partition whose tablet of each bucket is on the nodes in `nodeIdsByBucket`.
     public PartitionState addPartition(TableState table, long key, List<List<NodeId>> nodeIdsByBucket, boolean staged) {
-        var placements = new ArrayList<TabletPlacement>();
-        for (List<NodeId> nodeIds : nodeIdsByBucket) {
-            List<TabletPlacement.Holder> holders =
-                    nodeIds.stream().map(this::allocateHolder).toList();
-            var placement = new TabletPlacement(new TabletId(tabletIds.allocateId()), holders, null, List.of());
-            storedPlacements.putValue(placement.tabletId().value(), placement);
-            placements.add(placement);
-        }
+        List<TabletPlacement> placements = allocateTablets(nodeIdsByBucket);
         var stored = new PartitionState.Stored(
                 new PartitionId(partitionIds.allocateId()),
                 table.getId(),
@@ -145,11 +138,21 @@ public final class TabletDirectory {
                 placements.size(),
                 store.getLogIndex(),
                 staged,
-                staged ? PartitionState.STAGED_DROP_TIME_MILLIS : 0);
+                staged ? PartitionState.STAGED_DROP_TIME_MILLIS : 0,
+                List.of());
         var partition = new PartitionState(table, stored, placements);
         indexPartition(partition);
         recordLayoutChange(partition);
         return partition;
+    }
+
+    /// Appends an empty tablet for each bucket, and returns those.
+    public List<TabletState> addStripe(PartitionState partition, List<List<NodeId>> nodeIdsByBucket) {
+        List<TabletState> stripe = partition.addTablets(allocateTablets(nodeIdsByBucket));
+        stripe.forEach(this::indexTablet);
+        partition.setStored(partition.getStored().addStripe(stripe.getFirst().getId()));
+        recordLayoutChange(partition);
+        return stripe;
     }
 
     /// Returns an assignment to `nodeId` with a new replica ID.
@@ -237,16 +240,34 @@ public final class TabletDirectory {
         storedPartitions.putValue(stored.id().value(), stored);
     }
 
-    private void loadPartition(PartitionState.Stored stored) {
+    private List<TabletPlacement> allocateTablets(List<List<NodeId>> nodeIdsByBucket) {
+        var placements = new ArrayList<TabletPlacement>();
+        for (List<NodeId> nodeIds : nodeIdsByBucket) {
+            List<TabletPlacement.Holder> holders =
+                    nodeIds.stream().map(this::allocateHolder).toList();
+            var placement = new TabletPlacement(new TabletId(tabletIds.allocateId()), holders, null, List.of());
+            storedPlacements.putValue(placement.tabletId().value(), placement);
+            placements.add(placement);
+        }
+        return placements;
+    }
+
+    private List<TabletPlacement> loadStripe(PartitionState.Stored stored, long startId) {
         var placements = new ArrayList<TabletPlacement>(stored.tabletCount());
-        storedPlacements.scanValues(
-                stored.firstTabletId(), stored.firstTabletId() + stored.tabletCount(), placements::add);
+        storedPlacements.scanValues(startId, startId + stored.tabletCount(), placements::add);
         checkState(
                 placements.size() == stored.tabletCount(),
-                "partitionId=%s has %s stored tablets, expected %s",
+                "partitionId=%s has %s stored tablets from tabletId=%s, expected %s",
                 stored.id(),
                 placements.size(),
+                startId,
                 stored.tabletCount());
+        return placements;
+    }
+
+    private void loadPartition(PartitionState.Stored stored) {
+        var placements = new ArrayList<>(loadStripe(stored, stored.firstTabletId()));
+        stored.addedStripeStartIds().forEach(startId -> placements.addAll(loadStripe(stored, startId.value())));
         var partition = new PartitionState(catalog.getTableIncludingDropped(stored.tableId()), stored, placements);
         versions.loadCheckpoint(partition);
         indexPartition(partition);

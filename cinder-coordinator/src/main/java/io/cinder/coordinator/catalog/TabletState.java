@@ -13,12 +13,12 @@ public final class TabletState {
     static final Comparator<TabletState> ID_ORDER = Comparator.comparing(TabletState::getId);
 
     private final PartitionState partition;
-    private final int bucketIndex;
+    private final int index;
     private TabletPlacement placement;
 
-    TabletState(PartitionState partition, int bucketIndex, TabletPlacement placement) {
+    TabletState(PartitionState partition, int index, TabletPlacement placement) {
         this.partition = partition;
-        this.bucketIndex = bucketIndex;
+        this.index = index;
         this.placement = placement;
     }
 
@@ -39,7 +39,7 @@ public final class TabletState {
     }
 
     public long getVersion() {
-        return partition.getTabletVersion(bucketIndex);
+        return partition.getTabletVersion(index);
     }
 
     /// Describes the replica on `nodeId` as of now.
@@ -52,8 +52,9 @@ public final class TabletState {
                 placement.getHolderNodeIds());
     }
 
-    public int getBucketIndex() {
-        return bucketIndex;
+    /// Returns the index among the tablets of the partition.
+    public int getIndex() {
+        return index;
     }
 
     void setPlacement(TabletPlacement placement) {

@@ -15,6 +15,7 @@ import java.util.Set;
 /// are checkpointed only when binding records are released. So a tablet's stored version is the higher of its
 /// checkpoint and its newest binding record.
 public final class TabletVersions {
+    /// @param tabletVersions without those of later stripes
     private record Checkpoint(long lastCommitIndex, long[] tabletVersions, long rowCount) {}
 
     private final StateStore store;
@@ -38,7 +39,7 @@ public final class TabletVersions {
     public long assignNextVersion(TabletState tablet, long rowCount) {
         PartitionState partition = tablet.getPartition();
         partition.addRows(rowCount);
-        partition.raiseTabletVersion(tablet.getBucketIndex(), tablet.getVersion() + 1, store.getLogIndex());
+        partition.raiseTabletVersion(tablet.getIndex(), tablet.getVersion() + 1, store.getLogIndex());
         partition.getTable().markChanged(partition);
         changedPartitions.add(partition);
         return tablet.getVersion();
@@ -63,7 +64,8 @@ public final class TabletVersions {
         }
         return epochCheckpoints
                 .findValue(createEpochKey(tablet.getPartition(), epoch))
-                .map(checkpoint -> checkpoint.tabletVersions()[tablet.getBucketIndex()]);
+                .filter(checkpoint -> tablet.getIndex() < checkpoint.tabletVersions().length)
+                .map(checkpoint -> checkpoint.tabletVersions()[tablet.getIndex()]);
     }
 
     /// Restores a version from a binding record while the state is loaded. [#finishRestore] follows the last call.
@@ -72,7 +74,7 @@ public final class TabletVersions {
             tablet.getPartition().addRows(rowCount);
             changedPartitions.add(tablet.getPartition());
         }
-        tablet.getPartition().raiseTabletVersion(tablet.getBucketIndex(), version, commitIndex);
+        tablet.getPartition().raiseTabletVersion(tablet.getIndex(), version, commitIndex);
     }
 
     /// Orders each table's partitions by their last change, as replaying the log would have.
@@ -85,11 +87,8 @@ public final class TabletVersions {
 
     void loadCheckpoint(PartitionState partition) {
         checkpoints.findValue(partition.getId().value()).ifPresent(checkpoint -> {
-            for (TabletState tablet : partition.getTablets()) {
-                partition.raiseTabletVersion(
-                        tablet.getBucketIndex(),
-                        checkpoint.tabletVersions()[tablet.getBucketIndex()],
-                        checkpoint.lastCommitIndex());
+            for (int index = 0; index < checkpoint.tabletVersions().length; index++) {
+                partition.raiseTabletVersion(index, checkpoint.tabletVersions()[index], checkpoint.lastCommitIndex());
             }
             partition.addRows(checkpoint.rowCount());
         });

@@ -140,7 +140,10 @@ public final class VersionHistory {
             return later.checkpoint().length == 0 && later.versionSum() < currentSum;
         });
         long[] checkpoint = laterChanges.getLast().checkpoint();
-        System.arraycopy(checkpoint, 0, versions, 0, checkpoint.length);
+        if (checkpoint.length > 0) {
+            // The tablets of later stripes were empty.
+            versions = Arrays.copyOf(checkpoint, versions.length);
+        }
         for (PartitionChange later : laterChanges) {
             for (int bucketIndex : later.bucketIndexes()) {
                 versions[bucketIndex]--;
@@ -154,7 +157,7 @@ public final class VersionHistory {
         long versionSum = Arrays.stream(versions).sum();
         boolean isCheckpointDue = versionSum % CHECKPOINT_VERSION_COUNT < touched.size();
         return new PartitionChange(
-                touched.stream().mapToInt(TabletState::getBucketIndex).toArray(),
+                touched.stream().mapToInt(TabletState::getIndex).toArray(),
                 versionSum,
                 isCheckpointDue ? versions : new long[0]);
     }

@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.PartitionTtl;
+import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TableDefinition;
 
 /// The limits of the catalog. They are constants, because every coordinator must refuse the same commands.
@@ -12,9 +13,6 @@ final class CatalogLimits {
     private static final int MAX_OBJECT_COUNT = 10_000;
 
     private static final int MAX_NAME_LENGTH = 256;
-
-    /// Four tablets of one partition for each node of the largest cluster.
-    private static final int MAX_BUCKET_COUNT = 4096;
 
     private static final int MAX_REPLICA_COUNT = 9;
 
@@ -27,7 +25,7 @@ final class CatalogLimits {
 
     static void checkNewTable(Catalog catalog, TableDefinition definition) {
         checkRange("The length of a table name", definition.name().length(), MAX_NAME_LENGTH);
-        checkRange("BUCKETS", definition.schema().bucketCount(), MAX_BUCKET_COUNT);
+        checkRange("BUCKETS", definition.schema().bucketCount(), Stripes.MAX_TABLET_COUNT);
         checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);
         var _ = definition.findLabelRetention();
         var _ = PartitionTtl.findIn(definition);

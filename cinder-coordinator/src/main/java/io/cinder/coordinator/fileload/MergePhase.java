@@ -66,6 +66,9 @@ final class MergePhase {
     private final Set<ReplicaKey> mergedReplicas = new HashSet<>();
     private final Map<NodeId, Deque<QueuedTablet>> queues = new TreeMap<>();
 
+    /// The stripe that takes the rows of each partition, also if another is added meanwhile.
+    private final Map<PartitionState, List<TabletState>> stripes = new HashMap<>();
+
     /// The tablets that have pieces; empty for a table without shared tablets.
     private final SetMultimap<Long, Integer> sharedTabletIndexesByPartitionKey = HashMultimap.create();
 
@@ -99,7 +102,13 @@ final class MergePhase {
         queues.clear();
         assignedTabletIds.clear();
         tablets = partitions.stream()
-                .flatMap(partition -> partition.getTablets().stream())
+                .flatMap(partition ->
+                        stripes
+                                .computeIfAbsent(
+                                        partition,
+                                        _ -> partition.getWriteStripe(
+                                                job.getId().value()))
+                                .stream())
                 .filter(this::mayHavePieces)
                 .toList();
         boolean hasQuorum = true;
@@ -198,7 +207,11 @@ final class MergePhase {
     private boolean mayHavePieces(TabletState tablet) {
         return sharedTabletIndexesByPartitionKey.isEmpty()
                 || sharedTabletIndexesByPartitionKey.containsEntry(
-                        tablet.getPartition().getKey(), tablet.getBucketIndex());
+                        tablet.getPartition().getKey(), getBucketIndex(tablet));
+    }
+
+    private int getBucketIndex(TabletState tablet) {
+        return tablet.getIndex() % job.getDefinition().table().getSchema().bucketCount();
     }
 
     /// Merges precede copies, because other replicas wait for them.
@@ -212,7 +225,7 @@ final class MergePhase {
             return;
         }
         var queued = new QueuedTablet(
-                tablet.getPartition().getKey(), new FileTask.Bucket(tablet.getBucketIndex(), tablet.getId(), source));
+                tablet.getPartition().getKey(), new FileTask.Bucket(getBucketIndex(tablet), tablet.getId(), source));
         for (ReplicaKey replica : unmerged) {
             if (!startNanosByMergingReplica.containsKey(replica)) {
                 Deque<QueuedTablet> queue =

@@ -3,11 +3,12 @@ package io.cinder.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.schema.Partitioning;
@@ -20,14 +21,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/// Chooses the nodes of a new partition's tablets. It is deterministic, because commands use it.
+/// Chooses the nodes of a new stripe's tablets. It is deterministic, because commands use it.
 ///
 /// From feature level 2, a partition repeats the replica sets of its neighbor, so that a push with late rows reaches
-/// the same nodes in both. Only the first partition of a *generation* draws new sets.
+/// the same nodes in both. Only the first partition of a *generation* to get a stripe draws new sets for it.
 public final class PartitionPlacer {
     /// A month of late rows then spans at most two generations, and two months of data have twice the sources of one.
     private static final int PERIODS_PER_GENERATION = 32;
@@ -44,29 +45,63 @@ public final class PartitionPlacer {
     }
 
     /// Returns the nodes of each bucket.
-    public List<List<NodeId>> placeTablets(TableState table, long key, int featureLevel) {
+    public List<List<NodeId>> placeFirstStripe(TableState table, long key, int featureLevel) {
+        return featureLevel < FeatureLevel.LEVEL_2
+                ? drawReplicaSets(
+                        table.getDescriptor().definition(),
+                        new ReplicaPlacer(nodes.values(), _ -> 0, totalReplicaCounts, null))
+                : placeStripe(table, key, List.of());
+    }
+
+    /// Returns the nodes of each bucket.
+    public List<List<NodeId>> placeNextStripe(PartitionState partition) {
+        return placeStripe(partition.getTable(), partition.getKey(), partition.getTablets());
+    }
+
+    private List<List<NodeId>> placeStripe(TableState table, long key, List<TabletState> earlierTablets) {
         TableDefinition definition = table.getDescriptor().definition();
-        if (featureLevel < FeatureLevel.LEVEL_2) {
-            return drawReplicaSets(definition, List.of(), null);
-        }
+        int startIndex = earlierTablets.size();
+        int endIndex = startIndex + definition.schema().bucketCount();
         long generation = computeGeneration(definition, key);
-        long seed = (table.getId().value() << Integer.SIZE) + generation;
-        List<PartitionState> neighbors = Stream.of(
-                        table.findPartition(key), table.findPartitionBefore(key), table.findPartitionAfter(key))
-                .flatMap(Optional::stream)
-                .toList();
-        return neighbors.stream()
-                .filter(neighbor -> computeGeneration(definition, neighbor.getKey()) == generation)
+        long seed = (table.getId().value() << Integer.SIZE) + generation + ((long) startIndex << Short.SIZE);
+        return streamNeighbors(table, key, PERIODS_PER_GENERATION)
+                .filter(neighbor -> neighbor.getTablets().size() >= endIndex
+                        && computeGeneration(definition, neighbor.getKey()) == generation)
                 .findFirst()
-                .map(neighbor -> copyReplicaSets(neighbor, new ReplicaPlacer.Scatter(seed, 0)))
-                .orElseGet(() -> drawReplicaSets(
-                        definition, neighbors, new ReplicaPlacer.Scatter(seed, countReplicasPerNode(definition))));
+                .map(neighbor -> copyReplicaSets(neighbor.getTablets().subList(startIndex, endIndex), seed))
+                .orElseGet(() -> {
+                    // The counts of older windows would give a new node most of the stripe, and so most of the loads.
+                    ReplicaPlacer placer = createPlacer(
+                            earlierTablets.subList(startIndex - startIndex % nodes.size(), startIndex),
+                            new ReplicaPlacer.Scatter(seed, countReplicasPerNode(definition, endIndex)));
+                    streamNeighbors(table, key, 1)
+                            .flatMap(neighbor -> neighbor.getTablets().stream())
+                            .forEach(tablet ->
+                                    placer.recordPeers(tablet.getPlacement().getNextNodeIds()));
+                    return drawReplicaSets(definition, placer);
+                });
+    }
+
+    /// Returns the partition of `key`, then up to `maxDistance` earlier ones, then as many later ones.
+    private static Stream<PartitionState> streamNeighbors(TableState table, long key, int maxDistance) {
+        return Streams.concat(
+                table.findPartition(key).stream(),
+                streamPartitions(key, table::findPartitionBefore).limit(maxDistance),
+                streamPartitions(key, table::findPartitionAfter).limit(maxDistance));
+    }
+
+    private static Stream<PartitionState> streamPartitions(long key, LongFunction<Optional<PartitionState>> findNext) {
+        return Stream.iterate(
+                        findNext.apply(key),
+                        Optional::isPresent,
+                        last -> findNext.apply(last.orElseThrow().getKey()))
+                .map(Optional::orElseThrow);
     }
 
     /// Each further replica set adds a way to lose data, so a table with enough buckets has a single generation.
     private long computeGeneration(TableDefinition table, long key) {
         Partitioning partitioning = table.schema().partitioning();
-        int peerCount = countReplicasPerNode(table) * (table.replicaCount() - 1);
+        int peerCount = countReplicasPerNode(table, table.schema().bucketCount()) * (table.replicaCount() - 1);
         if (partitioning == null
                 || key == Partitioning.DEFAULT_PARTITION_KEY
                 || peerCount >= Math.min(SUFFICIENT_PEER_COUNT, nodes.size() - 1)) {
@@ -75,16 +110,17 @@ public final class PartitionPlacer {
         return Math.floorDiv(partitioning.unit().getPeriodNumber(Values.decodeDateTime(key)), PERIODS_PER_GENERATION);
     }
 
-    private int countReplicasPerNode(TableDefinition table) {
-        return table.schema().bucketCount() * table.replicaCount() / nodes.size();
+    private int countReplicasPerNode(TableDefinition table, int tabletCount) {
+        return tabletCount * table.replicaCount() / nodes.size();
     }
 
-    private List<List<NodeId>> drawReplicaSets(
-            TableDefinition table, List<PartitionState> neighbors, ReplicaPlacer.@Nullable Scatter scatter) {
-        var placer = new ReplicaPlacer(nodes.values(), _ -> 0, totalReplicaCounts, scatter);
-        neighbors.stream()
-                .flatMap(neighbor -> neighbor.getTablets().stream())
-                .forEach(tablet -> placer.recordPeers(tablet.getPlacement().getNextNodeIds()));
+    private ReplicaPlacer createPlacer(List<TabletState> countedTablets, ReplicaPlacer.Scatter scatter) {
+        Multiset<NodeId> counts = HashMultiset.create();
+        countedTablets.forEach(tablet -> counts.addAll(tablet.getPlacement().getNextNodeIds()));
+        return new ReplicaPlacer(nodes.values(), counts::count, totalReplicaCounts, scatter);
+    }
+
+    private static List<List<NodeId>> drawReplicaSets(TableDefinition table, ReplicaPlacer placer) {
         var nodeIdsByBucket = new ArrayList<List<NodeId>>();
         for (int bucketIndex = 0; bucketIndex < table.schema().bucketCount(); bucketIndex++) {
             var nodeIds = new ArrayList<>(placer.placeTablet(table.replicaCount()));
@@ -95,14 +131,10 @@ public final class PartitionPlacer {
         return nodeIdsByBucket;
     }
 
-    private List<List<NodeId>> copyReplicaSets(PartitionState neighbor, ReplicaPlacer.Scatter scatter) {
-        List<List<NodeId>> replicaSets = neighbor.getTablets().stream()
-                .map(tablet -> tablet.getPlacement().getNextNodeIds())
-                .toList();
-        Multiset<NodeId> counts = HashMultiset.create(Iterables.concat(replicaSets));
-        var placer = new ReplicaPlacer(nodes.values(), counts::count, totalReplicaCounts, scatter);
-        return replicaSets.stream()
-                .map(nodeIds -> replaceUnusableNodes(nodeIds, placer))
+    private List<List<NodeId>> copyReplicaSets(List<TabletState> stripe, long seed) {
+        ReplicaPlacer placer = createPlacer(stripe, new ReplicaPlacer.Scatter(seed, 0));
+        return stripe.stream()
+                .map(tablet -> replaceUnusableNodes(tablet.getPlacement().getNextNodeIds(), placer))
                 .toList();
     }
 

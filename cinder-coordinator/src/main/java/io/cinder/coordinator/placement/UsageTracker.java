@@ -8,8 +8,10 @@ import io.cinder.protocol.membership.Heartbeat;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /// The usage of each tablet and node, from the heartbeats of one leader term. Confined to the event loop.
 ///
@@ -29,6 +31,7 @@ public final class UsageTracker implements TabletDirectory.HolderListener {
     private final TabletDirectory tablets;
     private final Map<TabletId, TabletSample> tabletSamples = new HashMap<>();
     private final Map<NodeId, Sample> nodeSamples = new HashMap<>();
+    private final Set<TabletState> grownTablets = new LinkedHashSet<>();
     private long logTimeMillis;
 
     public UsageTracker(TabletDirectory tablets) {
@@ -39,6 +42,21 @@ public final class UsageTracker implements TabletDirectory.HolderListener {
         logTimeMillis = newLogTimeMillis;
         for (Heartbeat.ReplicaSize size : report.changed()) {
             tablets.findTablet(size.tabletId()).ifPresent(tablet -> recordSize(tablet, size.sizeBytes()));
+        }
+    }
+
+    /// Returns the tablets that have grown since the last call.
+    public List<TabletState> takeGrownTablets() {
+        List<TabletState> grown = List.copyOf(grownTablets);
+        grownTablets.clear();
+        return grown;
+    }
+
+    /// For a tablet whose loads have ended. Its old rate would cause moves that relieve no node.
+    public void clearWriteRate(TabletState tablet) {
+        TabletSample known = tabletSamples.get(tablet.getId());
+        if (known != null) {
+            changeUsage(tablet, new Usage(0, -getUsage(tablet).writeBytesPerSecond()), known.maxSizeBytes());
         }
     }
 
@@ -69,11 +87,21 @@ public final class UsageTracker implements TabletDirectory.HolderListener {
     private void recordSize(TabletState tablet, long sizeBytes) {
         TabletSample previous = tabletSamples.getOrDefault(tablet.getId(), new TabletSample(Sample.NONE, sizeBytes));
         long growthBytes = Math.max(0, sizeBytes - previous.maxSizeBytes());
-        Usage usage = decayUsage(previous.sample());
-        var change = new Usage(sizeBytes - usage.sizeBytes(), (double) growthBytes / RATE_TIME_CONSTANT.toSeconds());
+        if (growthBytes > 0) {
+            grownTablets.add(tablet);
+        }
+        changeUsage(
+                tablet,
+                new Usage(
+                        sizeBytes - previous.sample().usage().sizeBytes(),
+                        (double) growthBytes / RATE_TIME_CONSTANT.toSeconds()),
+                previous.maxSizeBytes() + growthBytes);
+    }
+
+    private void changeUsage(TabletState tablet, Usage change, long maxSizeBytes) {
         tabletSamples.put(
                 tablet.getId(),
-                new TabletSample(new Sample(usage.add(change), logTimeMillis), previous.maxSizeBytes() + growthBytes));
+                new TabletSample(new Sample(getUsage(tablet).add(change), logTimeMillis), maxSizeBytes));
         addToNodes(tablet.getPlacement().getHolderNodeIds(), change);
     }
 

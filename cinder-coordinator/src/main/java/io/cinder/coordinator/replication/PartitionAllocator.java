@@ -4,24 +4,33 @@ import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.PartitionPlacer;
 import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReplicaAssignment;
+import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
-/// Places the tablets of new partitions, and assigns them to their nodes. Confined to the event loop.
+/// Places the tablets of new partitions and stripes, and assigns them to their nodes. Confined to the event loop.
 public final class PartitionAllocator {
     /// Twice the design target, and what a 1 GB heap holds with room to reload the state.
     private static final int MAX_REPLICA_COUNT = 2_000_000;
+
+    /// Adds a stripe to a partition, if `lastTabletId` is still its last tablet.
+    @TypeId(240)
+    record AddStripe(TabletId lastTabletId) implements Command<Empty> {}
 
     private final StateStore store;
     private final NodeRegistry nodes;
@@ -35,6 +44,12 @@ public final class PartitionAllocator {
         this.feed = feed;
     }
 
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addInternalCommand(
+                AddStripe.class,
+                command -> tablets.findTablet(command.lastTabletId()).ifPresent(this::addStripeAfter));
+    }
+
     /// Throws unless the cluster can hold `partitionCount` more partitions of the table.
     public void checkCapacity(TableDefinition table, int partitionCount) {
         int nodeCount = nodes.getNodes().size();
@@ -44,7 +59,7 @@ public final class PartitionAllocator {
                     "Table '%s' has replication_num=%d, but the cluster has nodeCount=%d"
                             .formatted(table.name(), table.replicaCount(), nodeCount));
         }
-        long addedCount = (long) partitionCount * table.schema().bucketCount() * table.replicaCount();
+        long addedCount = partitionCount * countStripeReplicas(table);
         if (tablets.getReplicaCount() + addedCount > MAX_REPLICA_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -64,12 +79,36 @@ public final class PartitionAllocator {
     }
 
     private PartitionState addPartition(TableState table, long key, boolean staged) {
-        var placer = new PartitionPlacer(
+        PartitionState partition = tablets.addPartition(
+                table, key, createPlacer().placeFirstStripe(table, key, store.getFeatureLevel()), staged);
+        assignReplicas(table, partition.getTablets());
+        return partition;
+    }
+
+    private void addStripeAfter(TabletState lastTablet) {
+        PartitionState partition = lastTablet.getPartition();
+        TableState table = partition.getTable();
+        if (partition.canAddStripe()
+                && lastTablet.equals(partition.getTablets().getLast())
+                && tablets.getReplicaCount()
+                                + countStripeReplicas(table.getDescriptor().definition())
+                        <= MAX_REPLICA_COUNT) {
+            assignReplicas(table, tablets.addStripe(partition, createPlacer().placeNextStripe(partition)));
+        }
+    }
+
+    private static long countStripeReplicas(TableDefinition table) {
+        return (long) table.schema().bucketCount() * table.replicaCount();
+    }
+
+    private PartitionPlacer createPlacer() {
+        return new PartitionPlacer(
                 nodes.getNodes(), nodeId -> tablets.getNodeTablets(nodeId).size());
-        PartitionState partition =
-                tablets.addPartition(table, key, placer.placeTablets(table, key, store.getFeatureLevel()), staged);
+    }
+
+    private void assignReplicas(TableState table, List<TabletState> stripe) {
         var assignmentsByNode = new TreeMap<NodeId, List<ReplicaAssignment>>();
-        for (TabletState tablet : partition.getTablets()) {
+        for (TabletState tablet : stripe) {
             for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {
                 assignmentsByNode
                         .computeIfAbsent(nodeId, _ -> new ArrayList<>())
@@ -78,6 +117,5 @@ public final class PartitionAllocator {
         }
         assignmentsByNode.forEach((nodeId, assignments) ->
                 feed.addEvent(nodeId, new PublishEvent.ReplicasAssigned(table.getDescriptor(), assignments)));
-        return partition;
     }
 }

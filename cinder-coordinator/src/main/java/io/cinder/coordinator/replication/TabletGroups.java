@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// Finds *groups*: the tablets of one bucket in consecutive partitions that are on the same nodes after `plan`.
+/// Finds *groups*: the tablets with one index in consecutive partitions that are on the same nodes after `plan`.
 ///
 /// A group moves as a whole where possible, so that a push with late rows keeps reaching only those nodes.
 public record TabletGroups(MovePlan plan) {
@@ -45,7 +45,7 @@ public record TabletGroups(MovePlan plan) {
         return partition
                 .getTable()
                 .findPartitionAfter(partition.getKey())
-                .map(next -> next.getTablets().get(tablet.getBucketIndex()));
+                .flatMap(next -> findTablet(next, tablet.getIndex()));
     }
 
     private static Optional<TabletState> findPreviousTablet(TabletState tablet) {
@@ -53,6 +53,11 @@ public record TabletGroups(MovePlan plan) {
         return partition
                 .getTable()
                 .findPartitionBefore(partition.getKey())
-                .map(previous -> previous.getTablets().get(tablet.getBucketIndex()));
+                .flatMap(previous -> findTablet(previous, tablet.getIndex()));
+    }
+
+    private static Optional<TabletState> findTablet(PartitionState partition, int index) {
+        List<TabletState> tablets = partition.getTablets();
+        return index < tablets.size() ? Optional.of(tablets.get(index)) : Optional.empty();
     }
 }

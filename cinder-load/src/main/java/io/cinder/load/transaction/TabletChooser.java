@@ -5,9 +5,12 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,49 +21,72 @@ import java.util.function.Predicate;
 ///
 /// Loaders concentrate on a window of one tablet per node, so that merges are wide and few rows are unmerged, whatever
 /// the bucket count. They agree on it without messages, because it follows from the transaction ID. It moves through
-/// the partition, so that tablets stay small enough to move between nodes.
+/// the last of the partition's [Stripes], so that tablets stay small enough to move between nodes.
 final class TabletChooser {
     /// About 10 GB of segments from pushes of 1 to 50 MB.
     private static final int TRANSACTIONS_PER_TABLET = 4096;
 
     private final TransactionId transactionId;
+    private final int bucketCount;
     private final int nodeCount;
     private final Predicate<NodeId> isHealthy;
     private final Map<PartitionId, TabletDescriptor> chosenTablets = new HashMap<>();
+    private final Set<Integer> chosenIndexes = new LinkedHashSet<>();
     private final Set<NodeId> chosenNodeIds = new HashSet<>();
 
-    TabletChooser(TransactionId transactionId, int nodeCount, Predicate<NodeId> isHealthy) {
+    TabletChooser(TransactionId transactionId, int bucketCount, int nodeCount, Predicate<NodeId> isHealthy) {
         this.transactionId = transactionId;
+        this.bucketCount = bucketCount;
         this.nodeCount = nodeCount;
         this.isHealthy = isHealthy;
     }
 
+    /// Makes the choices for `partitions` in an order that needs few replica sets.
+    ///
+    /// @param mainPartition has the most rows, which must go to its last stripe
+    void chooseTablets(PartitionDescriptor mainPartition, List<PartitionDescriptor> partitions) {
+        chooseTablet(mainPartition);
+        // The index that is chosen in the smallest partition exists in all others.
+        partitions.stream()
+                .sorted(Comparator.comparingInt(partition -> partition.tablets().size()))
+                .forEachOrdered(this::chooseTablet);
+    }
+
     TabletDescriptor chooseTablet(PartitionDescriptor partition) {
         return chosenTablets.computeIfAbsent(partition.id(), _ -> {
-            TabletDescriptor tablet = findCheapestTablet(partition.tablets());
+            int index = findCheapestIndex(partition.tablets());
+            TabletDescriptor tablet = partition.tablets().get(index);
+            chosenIndexes.add(index);
             chosenNodeIds.addAll(tablet.replicaNodeIds());
             return tablet;
         });
     }
 
-    private TabletDescriptor findCheapestTablet(List<TabletDescriptor> tablets) {
-        int windowSize = Math.clamp(nodeCount, 1, tablets.size());
-        long windowStart = transactionId.value() / TRANSACTIONS_PER_TABLET / windowSize * windowSize;
+    private int findCheapestIndex(List<TabletDescriptor> tablets) {
+        // Neighboring partitions have the same nodes at one index, so late rows may enter a full stripe.
+        for (int index : chosenIndexes) {
+            if (index < tablets.size() && computeCost(tablets.get(index)) == 0) {
+                return index;
+            }
+        }
+        long filledTabletCount = transactionId.value() / TRANSACTIONS_PER_TABLET;
+        int stripeStart = new Stripes(tablets.size(), bucketCount).getWriteStartIndex(filledTabletCount / bucketCount);
+        int windowSize = Math.clamp(nodeCount, 1, bucketCount);
+        long windowStart = filledTabletCount / windowSize * windowSize;
         // Hashed, because a table may get every second ID.
         long firstOffset =
                 Hashing.murmur3_32_fixed().hashLong(transactionId.value()).padToLong();
-        TabletDescriptor cheapest = tablets.getFirst();
+        int cheapestIndex = stripeStart;
         int minCost = Integer.MAX_VALUE;
         for (int step = 0; step < windowSize && minCost > 0; step++) {
-            TabletDescriptor tablet =
-                    tablets.get(Math.floorMod(windowStart + (firstOffset + step) % windowSize, tablets.size()));
-            int cost = computeCost(tablet);
+            int index = stripeStart + Math.floorMod(windowStart + (firstOffset + step) % windowSize, bucketCount);
+            int cost = computeCost(tablets.get(index));
             if (cost < minCost) {
-                cheapest = tablet;
+                cheapestIndex = index;
                 minCost = cost;
             }
         }
-        return cheapest;
+        return cheapestIndex;
     }
 
     /// An unhealthy replica would need a repair, which outweighs the message and the fsync of each further node.

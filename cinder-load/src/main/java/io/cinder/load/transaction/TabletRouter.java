@@ -2,6 +2,7 @@ package io.cinder.load.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -17,6 +18,8 @@ import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,6 +54,7 @@ final class TabletRouter {
 
         this.chooser = new TabletChooser(
                 transactionId,
+                table.descriptor().getSchema().bucketCount(),
                 context.node().metadata().getCachedNodes().size(),
                 context.node().peerHealth()::isHealthy);
     }
@@ -87,9 +91,14 @@ final class TabletRouter {
     ///
     /// @param confirmsParts gives every touched tablet a write with a confirmation, in the order of [#getManifests]
     List<TabletWrite> routeSegments(List<EncodedSegment> segments, boolean confirmsParts) {
+        if (segments.size() > 1 && segments.getFirst().bucketIndex() == EncodedSegment.ALL_BUCKETS) {
+            chooser.chooseTablets(
+                    getPartition(Collections.max(segments, Comparator.comparingInt(EncodedSegment::rowCount))),
+                    Lists.transform(segments, this::getPartition));
+        }
         Map<TabletPart, List<Prepare.PendingSegment>> segmentsByPart = new LinkedHashMap<>();
         for (EncodedSegment segment : segments) {
-            PartitionDescriptor partition = requireNonNull(findPartition(segment.partitionKey()));
+            PartitionDescriptor partition = getPartition(segment);
             TabletDescriptor tablet = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS
                     ? chooser.chooseTablet(partition)
                     : partition.tablets().get(segment.bucketIndex());
@@ -128,6 +137,10 @@ final class TabletRouter {
                 }
             }
         }
+    }
+
+    private PartitionDescriptor getPartition(EncodedSegment segment) {
+        return requireNonNull(findPartition(segment.partitionKey()));
     }
 
     private @Nullable PartitionDescriptor findPartition(long key) {

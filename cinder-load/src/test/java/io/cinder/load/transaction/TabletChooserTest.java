@@ -9,6 +9,7 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import java.util.List;
 import java.util.function.Predicate;
@@ -48,7 +49,7 @@ class TabletChooserTest {
 
     @Test
     void usesThreeNodesForThirtyPartitions() {
-        var chooser = new TabletChooser(new TransactionId(7), CLUSTER_SIZE, _ -> true);
+        var chooser = new TabletChooser(new TransactionId(7), 1024, CLUSTER_SIZE, _ -> true);
 
         assertThat(IntStream.range(0, 30)
                         .mapToObj(index -> chooser.chooseTablet(createPartition(index)))
@@ -57,10 +58,61 @@ class TabletChooserTest {
                 .hasSize(3);
     }
 
+    @Test
+    void writesOnlyToLastStripeUntilPartitionCanGetNoMore() {
+        PartitionDescriptor growing = createStripedPartition(0, 3);
+        PartitionDescriptor largest = createStripedPartition(0, Stripes.MAX_TABLET_COUNT / 32);
+
+        assertThat(chooseTabletsOverTime(growing))
+                .hasSameElementsAs(growing.tablets().subList(64, 96));
+        assertThat(chooseTabletsOverTime(largest)).hasSizeGreaterThan(4_000);
+    }
+
+    @Test
+    void usesTwoReplicaSetsForThirtyPartitionsOfDifferentSizes() {
+        List<PartitionDescriptor> partitions = IntStream.range(0, 30)
+                .mapToObj(index -> createStripedPartition(index, 31 - index))
+                .toList();
+        var chooser = new TabletChooser(new TransactionId(7), 32, 240, _ -> true);
+
+        chooser.chooseTablets(partitions.getFirst(), partitions);
+
+        assertThat(chooser.chooseTablet(partitions.getFirst()))
+                .isIn(partitions.getFirst().tablets().subList(30 * 32, 31 * 32));
+        assertThat(partitions.stream()
+                        .map(chooser::chooseTablet)
+                        .map(TabletDescriptor::replicaNodeIds)
+                        .distinct())
+                .hasSize(2);
+    }
+
+    private static List<TabletDescriptor> chooseTabletsOverTime(PartitionDescriptor striped) {
+        return LongStream.range(0, 30_000)
+                .mapToObj(
+                        id -> new TabletChooser(new TransactionId(600 * id), 32, 240, _ -> true).chooseTablet(striped))
+                .distinct()
+                .toList();
+    }
+
+    /// Each tablet index has its own nodes.
+    private static PartitionDescriptor createStripedPartition(int key, int stripeCount) {
+        return new PartitionDescriptor(
+                new PartitionId(key),
+                key,
+                IntStream.range(0, 32 * stripeCount)
+                        .mapToObj(index -> new TabletDescriptor(
+                                new TabletId((long) Stripes.MAX_TABLET_COUNT * key + index),
+                                IntStream.range(3 * index, 3 * index + 3)
+                                        .mapToObj(NodeId::new)
+                                        .toList(),
+                                List.of()))
+                        .toList());
+    }
+
     private Multiset<TabletDescriptor> chooseTablets(LongStream transactionIds, Predicate<NodeId> isHealthy) {
         return HashMultiset.create(transactionIds
-                .mapToObj(
-                        id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy).chooseTablet(partition))
+                .mapToObj(id ->
+                        new TabletChooser(new TransactionId(id), 1024, CLUSTER_SIZE, isHealthy).chooseTablet(partition))
                 .toList());
     }
 

@@ -4,6 +4,7 @@ import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,8 @@ public record EarlierSnapshots(CoordinatorClient coordinator, Duration timeout) 
                             key,
                             (_, partition) -> new PartitionSnapshot(
                                     partition.descriptor(),
-                                    versions,
+                                    // A stripe that was added after `current` was empty before it.
+                                    Arrays.copyOf(versions, partition.tabletVersions().length),
                                     partition.hasSharedTablets(),
                                     partition.rowCount())));
             Long nextKey = page.nextPartitionKey();

@@ -36,17 +36,18 @@ public final class TabletSelector {
         }
         long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds())
                 .orElse(null);
+        int bucketCount = definition.schema().bucketCount();
+        BitSet buckets = selectBuckets(hashes, bucketCount);
         List<ScanTarget> targets = new ArrayList<>();
         for (PartitionSnapshot partition : PartitionKeys.selectPartitions(table, scan)) {
-            int bucketCount = partition.tabletVersions().length;
-            BitSet buckets = selectBuckets(hashes, bucketCount);
-            for (int bucket = 0; bucket < bucketCount; bucket++) {
-                if (partition.tabletVersions()[bucket] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) {
-                    TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
+            for (int index = 0; index < partition.tabletVersions().length; index++) {
+                int bucket = index % bucketCount;
+                if (partition.tabletVersions()[index] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) {
+                    TabletDescriptor tablet = partition.descriptor().tablets().get(index);
                     List<NodeId> nodeIds = tablet.replicaNodeIds();
                     targets.add(new ScanTarget(
                             tablet.id(),
-                            partition.tabletVersions()[bucket],
+                            partition.tabletVersions()[index],
                             replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)),
                             /* excludesOwnBucket= */ !buckets.get(bucket)));
                 }

@@ -36,6 +36,12 @@ public final class CoordinatorOptions extends ServerOptions {
     int snapshotRetentionSeconds =
             Math.toIntExact(CoordinatorConfig.DEFAULT.snapshotRetention().toSeconds());
 
+    @Option(
+            names = "--target-tablet-bytes",
+            paramLabel = "BYTES",
+            description = "The size of shared tablets at which their partition gets more. Default: ${DEFAULT-VALUE}.")
+    long targetTabletBytes = CoordinatorConfig.DEFAULT.targetTabletBytes();
+
     public CoordinatorOptions() {
         super(/* httpPort= */ 8030, /* internalPort= */ 9010);
     }
@@ -49,6 +55,7 @@ public final class CoordinatorOptions extends ServerOptions {
         checkArgument(maxIncomingReplicas > 0, "max-incoming-replicas=%s is not positive", maxIncomingReplicas);
         checkArgument(
                 snapshotRetentionSeconds >= 0, "snapshot-retention-seconds=%s is negative", snapshotRetentionSeconds);
+        checkArgument(targetTabletBytes > 0, "target-tablet-bytes=%s is not positive", targetTabletBytes);
         CoordinatorConfig defaults = CoordinatorConfig.DEFAULT;
         return new CoordinatorConfig(
                 defaults.taskInterval(),
@@ -59,6 +66,7 @@ public final class CoordinatorOptions extends ServerOptions {
                 defaults.historyRetention(),
                 Duration.ofSeconds(snapshotRetentionSeconds),
                 defaults.publishFeedBytes(),
-                defaults.assignmentPageSize());
+                defaults.assignmentPageSize(),
+                targetTabletBytes);
     }
 }

@@ -74,7 +74,8 @@ record ClusterSettings(
                 /* historyRetention= */ Duration.ofSeconds(random.nextInt(5, 60)),
                 /* snapshotRetention= */ Duration.ofSeconds(12),
                 /* publishFeedBytes= */ random.nextBoolean() ? random.nextInt(1_200, 12_000) : 2_400_000,
-                random.nextInt(8, 100));
+                random.nextInt(8, 100),
+                /* targetTabletBytes= */ 8_000);
     }
 
     private static StorageConfig drawStorageConfig(RandomGenerator random) {

@@ -1,0 +1,35 @@
+package io.cinder.coordinator.replication;
+
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.protocol.coordinator.Command;
+import java.util.List;
+
+/// Adds a stripe to each growing partition whose last one has reached `targetTabletBytes` per tablet.
+///
+/// Only growth starts a check, so a large partition without loads gets no empty tablets.
+public record StripePlanner(UsageTracker usage, long targetTabletBytes) implements LeaderTask {
+    @Override
+    public List<Command<?>> planCommands(long logTimeMillis) {
+        return usage.takeGrownTablets().stream()
+                .filter(tablet -> usage.getUsage(tablet).sizeBytes() >= targetTabletBytes)
+                .map(TabletState::getPartition)
+                .distinct()
+                .filter(partition -> partition.canAddStripe() && isLastStripeFull(partition))
+                .<Command<?>>map(this::endLastStripe)
+                .toList();
+    }
+
+    private PartitionAllocator.AddStripe endLastStripe(PartitionState partition) {
+        List<TabletState> stripe = partition.getWriteStripe(0);
+        stripe.forEach(usage::clearWriteRate);
+        return new PartitionAllocator.AddStripe(stripe.getLast().getId());
+    }
+
+    private boolean isLastStripeFull(PartitionState partition) {
+        List<TabletState> stripe = partition.getWriteStripe(0);
+        return usage.sumUsage(stripe).sizeBytes() / stripe.size() >= targetTabletBytes;
+    }
+}

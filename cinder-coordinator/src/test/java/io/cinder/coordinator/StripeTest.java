@@ -1,0 +1,125 @@
+package io.cinder.coordinator;
+
+import static io.cinder.coordinator.PlacementFixture.GB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.cinder.protocol.correction.EarlierSnapshots;
+import io.cinder.protocol.correction.SnapshotPoint;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TableSnapshot;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StripeTest {
+    @Test
+    void addsOneStripeOnOtherNodesWhenLastOneIsFull() {
+        var fixture = createFixture(12);
+        TableDescriptor table = fixture.createTable(2, 3);
+        // An incomplete report keeps the rebalancer from changing the result.
+        fixture.cluster.nodes.get(1).sizeReport = new Heartbeat.SizeReport(0, List.of());
+
+        growTablets(fixture, table, 1, 8);
+        assertThat(fixture.listReplicaSets(table, 0)).hasSize(2);
+        growTablets(fixture, table, 100);
+
+        assertThat(Iterables.concat(fixture.listReplicaSets(table, 0)))
+                .hasSize(12)
+                .doesNotHaveDuplicates();
+        assertThat(fixture.listReplicaSets(table, 2)).isEqualTo(fixture.listReplicaSets(table, 0));
+        fixture.addPartition(table, 3);
+        assertThat(fixture.listReplicaSets(table, 3))
+                .isEqualTo(fixture.listReplicaSets(table, 0).subList(0, 2));
+    }
+
+    @Test
+    void movesNoTabletForWritesThatHaveEnded() {
+        var fixture = createFixture(8);
+        fixture.cluster.nodes.forEach(node -> node.capacityBytes *= 100);
+        TableDescriptor table = fixture.createTable(1, 1);
+
+        for (int stripeIndex = 0; stripeIndex < 12; stripeIndex++) {
+            fixture.writeBytes(List.of(fixture.listTablets().getLast()), 10 * GB);
+            var replicaSets = fixture.listReplicaSets(table, 0);
+            fixture.cluster.advanceSeconds(120);
+
+            assertThat(fixture.listReplicaSets(table, 0)).isEqualTo(replicaSets);
+        }
+    }
+
+    @Test
+    void addsNoStripeWithoutGrowth() {
+        var fixture = createFixture(3);
+        TableDescriptor table = fixture.createTable(2, 1);
+
+        growTablets(fixture, table, 100);
+
+        assertThat(fixture.listTablets()).hasSize(2);
+    }
+
+    @Test
+    void addsNoStripeWithoutSharedTablets() {
+        var fixture = PlacementFixture.createWithStripes(3, 1);
+        TableDescriptor table = fixture.createTable(2, 1);
+
+        growTablets(fixture, table, 1, 100);
+
+        assertThat(fixture.listTablets()).hasSize(2);
+    }
+
+    @Test
+    void keepsVersionsAndEarlierSnapshotsFromBeforeStripe() {
+        var fixture = createFixture(3);
+        CoordinatorFixture cluster = fixture.cluster;
+        TableDescriptor table = fixture.createTable(2, 1);
+        long firstIndex = cluster.readTable(table).logIndex();
+        // The history and the released binding records then have checkpoints of only the first stripe.
+        IntStream.range(0, 40).forEach(_ -> cluster.commitLoad(table, null, 0));
+        TableSnapshot beforeStripe = cluster.readTable(table);
+        growTablets(fixture, table, 1, 100);
+        cluster.group.electReloadedLeader();
+        cluster.commitLoad(table, null, 0);
+
+        assertThat(cluster.readVersions(table, 0)).containsExactly(42, 42, 1, 1);
+        assertThat(readVersions(cluster, cluster.readTable(table), firstIndex)).containsExactly(1, 1, 0, 0);
+        assertThat(readVersions(cluster, beforeStripe, firstIndex)).containsExactly(1, 1);
+    }
+
+    @Test
+    void rebuildsNeighborsWithDifferentStripeCounts() {
+        var fixture = createFixture(4);
+        TableDescriptor table = fixture.createTable(2, 1);
+        growTablets(fixture, table, 1, 10);
+        fixture.addPartition(table, -1);
+        fixture.addPartition(table, 1);
+
+        ScriptedNode lost = fixture.cluster.nodes.getLast();
+        lost.silent = true;
+        fixture.cluster.advanceSeconds(30);
+
+        assertThat(fixture.listTablets())
+                .hasSize(8)
+                .noneMatch(tablet -> tablet.replicaNodeIds().contains(lost.getId()));
+    }
+
+    private static PlacementFixture createFixture(int nodeCount) {
+        return PlacementFixture.createWithStripes(nodeCount, FeatureLevel.SUPPORTED);
+    }
+
+    private static void growTablets(PlacementFixture fixture, TableDescriptor table, int... addedGigabytes) {
+        for (int gigabytes : addedGigabytes) {
+            fixture.addBytes(table, gigabytes * GB);
+            fixture.cluster.advanceSeconds(2);
+        }
+    }
+
+    private static long[] readVersions(CoordinatorFixture cluster, TableSnapshot current, long logIndex) {
+        var snapshots = new EarlierSnapshots(cluster.client, CoordinatorFixture.TIMEOUT);
+        TableSnapshot earlier =
+                cluster.simulation.await(snapshots.readSnapshot(current, new SnapshotPoint.AtIndex(logIndex)));
+        return earlier.partitions().firstEntry().getValue().tabletVersions();
+    }
+}
