@@ -78,9 +78,15 @@ machines take up to 5 ms to provide a MiB of memory. In a local cluster, the oth
 ## What remains
 
 [Performance](../docs/performance.md#tail-latency) has the final runs. The restart misses both of its targets on shared
-cores. Whether it meets them on a machine of its own needs several machines.
+cores.
 
 A `day` of 120 s on 120 small nodes and 22 vCPUs, with 30,000 replicas and 34 pushes a second, had no failed query. But
 5.4% of its queries took over 2 s, and push p99 was 5.5 s. The cores were 95% busy. The first 17 s had the file load, cold
 code and the loss of the leader; that they hold the slow requests is a guess. Its table stayed too small for the
 refusals of the [full run](scale.md).
+
+## The question for separate machines
+
+Does a restart meet its targets when the other nodes do not pay for its compilation? Does live latency stay within its
+limit in a reconnect burst whose gateways have their own cores? One machine can answer neither, and has no partitions or
+power loss. Six nodes are the fewest with two disjoint replica sets, as in the burst on shared cores.

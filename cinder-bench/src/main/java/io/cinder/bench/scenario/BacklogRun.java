@@ -70,7 +70,6 @@ final class BacklogRun {
     private record Progress(long nanoTime, long loadedBytes, double cpuSeconds) {}
 
     private final BenchContext context;
-    private final LocalCluster cluster;
     private final Fault fault;
     private final SalesTable table;
     private final List<Entry> entries;
@@ -86,7 +85,6 @@ final class BacklogRun {
 
     BacklogRun(BenchContext context, SalesTable table, List<Entry> entries) {
         this.context = context;
-        this.cluster = context.requireLocalCluster();
         this.fault = context.options().fault;
         this.table = table;
         this.entries = entries;
@@ -96,9 +94,12 @@ final class BacklogRun {
                 .mapToLong(entry -> entry.batch().getBody().remaining())
                 .sum();
         timeout = Comparators.max(MIN_TIMEOUT, Duration.ofSeconds(totalBytes / MIN_BYTES_PER_SECOND));
-        survivorCount = cluster.getNodes().size() - (fault == Fault.KILL_NODE ? 1 : 0);
-        nodeCount = (int)
-                cluster.getNodes().stream().filter(LocalProcess::isRunning).count();
+        survivorCount = context.database().getNodeCount() - (fault == Fault.KILL_NODE ? 1 : 0);
+        nodeCount = context.localCluster()
+                .map(cluster -> (int) cluster.getNodes().stream()
+                        .filter(LocalProcess::isRunning)
+                        .count())
+                .orElse(survivorCount);
     }
 
     /// The measurement ends with the last fast upload, because the links of the slow ones then limit the rate.
@@ -182,6 +183,7 @@ final class BacklogRun {
     }
 
     private void injectFault() {
+        LocalCluster cluster = context.requireLocalCluster();
         if (fault == Fault.KILL_NODE) {
             cluster.getNodes().getLast().kill();
             nodeCount = survivorCount;
@@ -192,14 +194,23 @@ final class BacklogRun {
         }
     }
 
-    /// Asks the operating system, because a collapsed server may not answer a request for its metrics.
     private Progress measureProgress() {
+        long nanoTime = System.nanoTime();
+        long byteCount = loadedBytes.get();
+        double cpuSeconds = context.localCluster()
+                .map(BacklogRun::measureCpuSeconds)
+                .orElseGet(() -> context.monitor().fetchAllMetrics().getCpuSeconds());
+        return new Progress(nanoTime, byteCount, cpuSeconds);
+    }
+
+    /// Asks the operating system, because a collapsed server may not answer a request for its metrics.
+    private static double measureCpuSeconds(LocalCluster cluster) {
         long cpuMillis = cluster.getProcesses().stream()
                 .filter(LocalProcess::isRunning)
                 .flatMap(process -> ProcessHandle.of(process.getPid()).stream())
                 .mapToLong(process ->
                         process.info().totalCpuDuration().orElseThrow().toMillis())
                 .sum();
-        return new Progress(System.nanoTime(), loadedBytes.get(), (double) cpuMillis / 1e3);
+        return (double) cpuMillis / 1e3;
     }
 }

@@ -40,6 +40,9 @@ record ReconnectBurstScenario(BenchContext context) {
     private static final double MIN_SECOND_USER_SHARE = 0.35;
 
     void run() {
+        if (context.options().fault != BacklogRun.Fault.NONE) {
+            var _ = context.requireLocalCluster();
+        }
         String userName = context.database().getName();
         String password = UUID.randomUUID().toString();
         CinderClient client = context.database().getClient();
@@ -80,7 +83,15 @@ record ReconnectBurstScenario(BenchContext context) {
         reportLatency(burst, control);
         context.report()
                 .addWithMinimum("secondUserShare", computeShare(burst, secondAuthorization), MIN_SECOND_USER_SHARE);
-        LocalCluster cluster = context.requireLocalCluster();
+        context.localCluster().ifPresent(this::restartStoppedProcesses);
+        context.closeNodeConnections();
+        if (!hasAllNodes) {
+            checkAndDrop(burstTable);
+        }
+        checkAndDrop(controlTable);
+    }
+
+    private void restartStoppedProcesses(LocalCluster cluster) {
         long stoppedCount = cluster.getProcesses().stream()
                 .filter(process -> !process.isRunning())
                 .count();
@@ -90,11 +101,6 @@ record ReconnectBurstScenario(BenchContext context) {
                         stoppedCount - (context.options().fault == BacklogRun.Fault.KILL_NODE ? 1 : 0));
         cluster.start();
         cluster.waitUntilCaughtUp();
-        context.closeNodeConnections();
-        if (!hasAllNodes) {
-            checkAndDrop(burstTable);
-        }
-        checkAndDrop(controlTable);
     }
 
     /// Runs the control's traffic, so that the measurements do not include its compilation.
