@@ -81,6 +81,18 @@ class SeveralDisksTest {
     }
 
     @Test
+    void failsDiskOnWhichEachWriteTakesSeconds() {
+        for (int index = 0; index < 5; index++) {
+            node.setDiskStalled(firstDisk, true);
+            simulation.runFor(Duration.ofMillis(8_950));
+            node.setDiskStalled(firstDisk, false);
+            simulation.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(getFirstDiskStatistics().isOnline()).isFalse();
+    }
+
+    @Test
     void failsNoDiskWhenAllHangOrTheProcessIsPaused() {
         node.getExtraDisks().forEach(disk -> node.setDiskStalled(disk, true));
         simulation.runFor(Duration.ofMinutes(1));

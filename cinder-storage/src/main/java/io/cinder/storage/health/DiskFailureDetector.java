@@ -47,6 +47,10 @@ public final class DiskFailureDetector {
     private static final class Probe {
         final StorageDisk disk;
         boolean running;
+
+        /// A disk that needs more than an interval for each write blocks scans like one that hangs.
+        boolean isLate;
+
         boolean succeeded;
         int contradictingCount;
 
@@ -89,6 +93,7 @@ public final class DiskFailureDetector {
         });
         for (Probe probe : probes) {
             probe.succeeded = false;
+            probe.isLate = probe.running;
             if (!probe.running) {
                 startProbe(probe);
             }
@@ -106,7 +111,7 @@ public final class DiskFailureDetector {
                 scheduler,
                 _ -> {
                     probe.running = false;
-                    probe.succeeded = true;
+                    probe.succeeded = !probe.isLate;
                 },
                 failure -> {
                     probe.running = false;
