@@ -54,6 +54,29 @@ class SegmentCopyTest {
     }
 
     @Test
+    void prefersSourceThatAsksForShorterDelays() {
+        StorageCluster cluster = loadFirstTwoNodes(2, 3 * LIMIT, UNLIMITED);
+        cluster.runLoads(23, 16_000, 0, 1);
+        cluster.config = cluster.config.withRepair(cluster.config.repair().withBandwidth(LIMIT, UNLIMITED));
+        cluster.restartNode(0);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        rangeFrames.clear();
+
+        cluster.restartNode(2);
+        cluster.simulation.runFor(Duration.ofSeconds(90));
+
+        Address slowSource = cluster.getNode(0).getAddress();
+        assertThat(cluster.getStatistics(2).gapReplicaCount()).isZero();
+        assertThat(100
+                        * rangeFrames.stream()
+                                .map(Frame::source)
+                                .filter(slowSource::equals)
+                                .count()
+                        / rangeFrames.size())
+                .as("percentage from the source with a quarter of the bandwidth").isBetween(10L, 30L);
+    }
+
+    @Test
     void readOvertakesBackgroundRepairs() {
         StorageCluster cluster = loadFirstTwoNodes(16, 5 * LIMIT, 5 * LIMIT);
         cluster.restartNode(2);

@@ -61,7 +61,9 @@ final class StorageCluster {
     final FakeCoordinator coordinator;
     final SimulatedProcess coordinatorProcess;
 
-    private final StorageConfig config;
+    /// Applies at the next start of a node.
+    StorageConfig config;
+
     private final SimulatedProcess loader;
     private final List<SimulatedProcess> nodes = new ArrayList<>();
     private final Map<Integer, StorageService> services = new HashMap<>();

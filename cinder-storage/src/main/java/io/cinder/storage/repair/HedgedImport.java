@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /// Imports one response to [FetchVersions] from any peer, within the bandwidth limits. It belongs to the event loop.
 ///
@@ -41,6 +42,7 @@ final class HedgedImport implements CopyControl {
     private FetchVersions request;
     private CompletableFuture<Void> delay = CompletableFuture.completedFuture(null);
     private Future<?> awaitedResponse = delay;
+    private @Nullable NodeId lastSourceId;
     private int attemptCount;
 
     HedgedImport(
@@ -81,6 +83,9 @@ final class HedgedImport implements CopyControl {
 
     @Override
     public CompletableFuture<Void> chargeBytes(long byteCount, Duration sourceDelay) {
+        if (lastSourceId != null && byteCount > 0) {
+            peers.getSourceRanking().recordDelay(lastSourceId, sourceDelay);
+        }
         Duration duration = Comparators.max(sourceDelay, limiter.chargeBytes(byteCount, getPriority()));
         if (result.isDone()) {
             return CompletableFuture.failedFuture(new CancellationException("Another peer was faster"));
@@ -139,9 +144,13 @@ final class HedgedImport implements CopyControl {
             // Another attempt already copies from this peer.
             return CompletableFuture.completedFuture(0L);
         }
+        lastSourceId = sourceId;
         var _ = chargeBytes(response.countInlineBytes(), response.delay());
         WorkClass workClass = request.urgent() ? WorkClass.QUERY : WorkClass.COPY;
-        return peers.trackImport(
-                sourceId, new RowsetImporter(replicas, peers, replica, response, workClass, this).importRowsets());
+        return peers.getSourceRanking()
+                .trackImport(
+                        sourceId,
+                        unusedNodeIds,
+                        new RowsetImporter(replicas, peers, replica, response, workClass, this).importRowsets());
     }
 }

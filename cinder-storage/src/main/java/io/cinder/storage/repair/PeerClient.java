@@ -1,7 +1,5 @@
 package io.cinder.storage.repair;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -37,7 +35,7 @@ public final class PeerClient {
     private final NodeContext context;
     private final Scheduler scheduler;
     private final PeerHealth health;
-    private final Multiset<NodeId> importCounts = HashMultiset.create();
+    private final SourceRanking sourceRanking = new SourceRanking();
     private int freeReadAheadCount;
 
     public PeerClient(NodeContext context) {
@@ -61,10 +59,9 @@ public final class PeerClient {
         freeReadAheadCount++;
     }
 
-    /// Makes [#callAnyPeer] prefer other peers until `result` completes, so that a slower source gets fewer imports.
-    <T> CompletableFuture<T> trackImport(NodeId sourceId, CompletableFuture<T> result) {
-        importCounts.add(sourceId);
-        return result.whenComplete((_, _) -> importCounts.remove(sourceId));
+    /// Returns the order in which [#callAnyPeer] asks equally healthy peers.
+    SourceRanking getSourceRanking() {
+        return sourceRanking;
     }
 
     void sendMessage(NodeId nodeId, Message message) {
@@ -100,7 +97,7 @@ public final class PeerClient {
         List<NodeId> peers = new ArrayList<>(nodeIds);
         peers.remove(context.incarnation().nodeId());
         Collections.shuffle(peers, context.environment().random());
-        peers.sort(Comparator.comparing(health::getStatus).thenComparingInt(importCounts::count));
+        peers.sort(Comparator.comparing(health::getStatus).thenComparing(sourceRanking.getOrder()));
         var call = new HedgedCall<>(peers, request, hedgeDelay, isUseful);
         call.callNextPeer();
         return call.result;
