@@ -73,7 +73,8 @@ class SegmentCopyTest {
                                 .filter(slowSource::equals)
                                 .count()
                         / rangeFrames.size())
-                .as("percentage from the source with a quarter of the bandwidth").isBetween(10L, 30L);
+                .as("percentage from the source with a quarter of the bandwidth")
+                .isBetween(10L, 30L);
     }
 
     @Test

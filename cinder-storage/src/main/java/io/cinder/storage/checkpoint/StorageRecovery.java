@@ -94,6 +94,8 @@ public final class StorageRecovery {
                     .retainFilesThrough(recovery.checkpoint().lastOrphanedFileNumber());
             recovery.restoreState(replicas, pending);
         }
+        // The decoded checkpoints take half as much heap as the state itself.
+        reads.clear();
         return oldest.getEpoch();
     }
 }

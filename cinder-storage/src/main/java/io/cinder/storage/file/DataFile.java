@@ -15,8 +15,9 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// An append-only file that holds segments. Thread-safe; reads, writes and syncs block.
@@ -31,12 +32,20 @@ public final class DataFile {
 
     private static final long[] NO_TABLET_IDS = {};
 
+    // A node has a file per segment, so an object for each counter would add a seventh to its heap per terabyte.
+    private static final AtomicLongFieldUpdater<DataFile> SIZE_BYTES =
+            AtomicLongFieldUpdater.newUpdater(DataFile.class, "sizeBytes");
+    private static final AtomicLongFieldUpdater<DataFile> WRITTEN_BYTES =
+            AtomicLongFieldUpdater.newUpdater(DataFile.class, "writtenBytes");
+    private static final AtomicIntegerFieldUpdater<DataFile> LEASE_COUNT =
+            AtomicIntegerFieldUpdater.newUpdater(DataFile.class, "leaseCount");
+
     private final DataDirectory directory;
     private final long number;
     private final FileKind kind;
-    private final AtomicLong sizeBytes;
-    private final AtomicLong writtenBytes = new AtomicLong();
-    private final AtomicInteger leaseCount = new AtomicInteger();
+    private volatile long sizeBytes;
+    private volatile long writtenBytes;
+    private volatile int leaseCount;
     private volatile long syncedBytes;
     private volatile long lastWriteNanos;
     private volatile boolean syncFailed;
@@ -46,14 +55,15 @@ public final class DataFile {
 
     // These belong to the event loop.
     private long liveBytes;
-    private long[] tabletIds = NO_TABLET_IDS;
-    private int tabletIdCount;
+    private @Nullable TabletId firstTabletId;
+    private long[] otherTabletIds = NO_TABLET_IDS;
+    private int otherTabletIdCount;
 
     DataFile(DataDirectory directory, long number, FileKind kind, long sizeBytes) {
         this.directory = directory;
         this.number = number;
         this.kind = kind;
-        this.sizeBytes = new AtomicLong(sizeBytes);
+        this.sizeBytes = sizeBytes;
         this.lastWriteNanos = directory.scheduler.getNanoTime();
     }
 
@@ -74,7 +84,7 @@ public final class DataFile {
     }
 
     public long getSizeBytes() {
-        return sizeBytes.get();
+        return sizeBytes;
     }
 
     /// Only the event loop may call this.
@@ -84,9 +94,11 @@ public final class DataFile {
 
     /// Returns the tablets that have or had a live segment in this file. Only the event loop may call this.
     public List<TabletId> listTabletIds() {
-        return Arrays.stream(tabletIds, 0, tabletIdCount)
-                .distinct()
-                .mapToObj(TabletId::new)
+        return Stream.concat(
+                        Stream.ofNullable(firstTabletId),
+                        Arrays.stream(otherTabletIds, 0, otherTabletIdCount)
+                                .distinct()
+                                .mapToObj(TabletId::new))
                 .toList();
     }
 
@@ -104,7 +116,7 @@ public final class DataFile {
 
     /// Only the event loop may call this, because it alone changes the live bytes.
     public boolean isUnused() {
-        return liveBytes == 0 && leaseCount.get() == 0;
+        return liveBytes == 0 && leaseCount == 0;
     }
 
     /// Returns whether the live segments should move to another file. Only the event loop may call this.
@@ -133,7 +145,7 @@ public final class DataFile {
 
     /// Without a lease, nothing writes to the file, so only a removed segment can make it active again.
     boolean isActive() {
-        return leaseCount.get() > 0 || liveBytes == 0 || isReclaimable() || syncedBytes < writtenBytes.get();
+        return leaseCount > 0 || liveBytes == 0 || isReclaimable() || syncedBytes < writtenBytes;
     }
 
     FooterCache getFooterCache() {
@@ -141,9 +153,12 @@ public final class DataFile {
     }
 
     void addLiveSegment(TabletId tabletId, StoredSegment segment) {
-        if (tabletIdCount == 0 || tabletIds[tabletIdCount - 1] != tabletId.value()) {
-            tabletIds = Longs.ensureCapacity(tabletIds, tabletIdCount + 1, tabletIdCount / 2);
-            tabletIds[tabletIdCount++] = tabletId.value();
+        if (firstTabletId == null) {
+            firstTabletId = tabletId;
+        } else if (!tabletId.equals(firstTabletId)
+                && (otherTabletIdCount == 0 || otherTabletIds[otherTabletIdCount - 1] != tabletId.value())) {
+            otherTabletIds = Longs.ensureCapacity(otherTabletIds, otherTabletIdCount + 1, otherTabletIdCount / 2);
+            otherTabletIds[otherTabletIdCount++] = tabletId.value();
         }
         addLiveBytes(tabletId, segment.getSizeBytes());
     }
@@ -156,7 +171,7 @@ public final class DataFile {
     }
 
     void addLeaseCount(int delta) {
-        checkState(leaseCount.addAndGet(delta) >= 0, "Negative leaseCount for fileNumber=%s", number);
+        checkState(LEASE_COUNT.addAndGet(this, delta) >= 0, "Negative leaseCount for fileNumber=%s", number);
     }
 
     private void addLiveBytes(TabletId tabletId, long deltaBytes) {
@@ -200,7 +215,7 @@ public final class DataFile {
 
     /// Writes all of `source`. It first syncs earlier writes if they are large, so that they reach the disk gradually.
     public void writeRange(long offset, ByteBuffer source) throws IOException {
-        if (writtenBytes.get() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+        if (writtenBytes - syncedBytes >= MAX_UNSYNCED_BYTES) {
             sync();
         }
         int length = source.remaining();
@@ -218,10 +233,10 @@ public final class DataFile {
     }
 
     private void recordWrite(long offset, int length) {
-        long previousSizeBytes = sizeBytes.getAndAccumulate(offset + length, Math::max);
+        long previousSizeBytes = SIZE_BYTES.getAndAccumulate(this, offset + length, Math::max);
         directory.getFileTable().addFileBytes(Math.max(0, offset + length - previousSizeBytes));
         lastWriteNanos = directory.scheduler.getNanoTime();
-        writtenBytes.addAndGet(length);
+        WRITTEN_BYTES.addAndGet(this, length);
     }
 
     /// Makes the writes of a killed process durable. After a failure it writes the contents again, so it can be
@@ -231,7 +246,7 @@ public final class DataFile {
             directory.handles.accessFile(this, file -> file.writeFully(0, file.readAllBytes()));
             syncFailed = false;
         }
-        writtenBytes.incrementAndGet();
+        WRITTEN_BYTES.incrementAndGet(this);
         sync();
     }
 
@@ -242,7 +257,7 @@ public final class DataFile {
         if (syncFailed) {
             throw new IOException("An earlier sync of path=%s failed".formatted(getPath()));
         }
-        long coveredBytes = writtenBytes.get();
+        long coveredBytes = writtenBytes;
         if (syncedBytes < coveredBytes) {
             try {
                 directory.handles.accessFile(this, DiskFile::sync);
