@@ -64,13 +64,42 @@ The rebuilds reached at most 53 to 65% of the sum of the limits. In the first ru
 limit, and the mean was 270: with 36 tablets for 9 targets, shares are coarse. The model includes that effect. The
 earlier design was not run on these machines.
 
-## Rebuild time by bucket count
+## Tablets that follow the data
 
-Modelled for 10 TB on 240 nodes, with one table of 66 partitions and the default settings:
+With 32 buckets, a tablet had 380 GB, which take one target 21 minutes. So no placement could meet the target. But shared
+tablets need not follow the bucket count.
 
-| Buckets | Replica sets | Sources | Minutes from the loss, with 12 / 3 racks | Chance that 3 nodes lost at once share a tablet |
-|---|---|---|---|---|
-| Any, placed before `FINALIZE UPGRADE` | 80 | 2 | 172 | 0.004% |
-| 256 | 768 | 20 | 31 | 0.03% |
-| 1,024 | 3,070 | 70 | 12 / 12.5 | 0.13% |
-| 2,048 | 2,048 | 51 | 12 / 15 | 0.09% |
+| Option | Outcome |
+|---|---|
+| At least 8 tablets per node in every partition | Rejected by calculation: one small table reaches the limit of 2 million replicas in a year |
+| A new partition takes its count from its neighbor's size | Rejected on paper: the first partition and tables without partitions keep huge tablets |
+| Double the count, and write to all tablets | Rejected by calculation: the first reach 35 GB, and their sets 1.1 TB |
+| Append a stripe of one tablet per bucket at 10 GB, and write to the last | Chosen. Merges stay as wide, and small partitions cost nothing |
+
+`RebuildModelTest` (with `-Dcinder.longTests`) loses the node that shares the most bytes with one peer, not an arbitrary
+one. Minutes from the loss of 10 TB on 240 nodes, with 12 / 3 racks:
+
+| Buckets | Before, any node | Stripes | And the less busy source | And a random order | Replica sets | Three nodes share a tablet | Rate of losses |
+|---|---|---|---|---|---|---|---|
+| 16 | | 21.2 / 25.2 | 15.6 / 16.6 | 12.4 / 14.9 | 3,650 | 0.16% | 1.0x |
+| 32 | 207 | 20.5 / 26.5 | 13.2 / 18.7 | 12.4 / 12.8 | 3,650, from 96 | 0.16%, from 0.004% | 1.0x, from 7.1x |
+| 256 | 31 | 15.8 / 21.2 | 12.4 / 13.6 | 12.4 / 13.4 | 3,840, from 768 | 0.17%, from 0.03% | 1.0x, from 1.3x |
+| 1,024 | 12 / 12.5 | 15.8 / 21.2 | 12.9 / 13.6 | 12.4 / 13.9 | 6,140, from 3,070 | 0.27%, from 0.13% | 1.6x, from 0.8x |
+| 2,048 | 12 / 15 | 18.2 / 18.2 | 13.9 / 14.1 | 13.9 / 14.1 | 2,048 | 0.09% | 0.7x |
+
+The last column is `sets * minutes^2` with 12 racks, relative to 0.1.0. A loss takes at most 0.4 TB. With 1,024 buckets, tablets
+only just pass 10 GB, so their second stripe doubles the sets and gains nothing. Partitions from 0.1.0 keep 172 minutes.
+
+- **The source.** A target took half of a tablet from each peer, because it compared only its own imports. It now prefers
+  the peer that asked for the shorter delay. In a storage simulation, the source with a quarter of the bandwidth then sent 26%
+  instead of 42%. The model's first column divides equally, and the others let both sources work at their limits.
+- **The order.** I blamed the bounded search for pairs that met three times. The cause was the tie-break by total replicas: the 48
+  nodes of a partial round came last in every later round, and so met only each other.
+- **The write rate** of a full stripe decayed for 30 minutes, in which the rebalancer moved its idle tablets. It is now cleared.
+
+Late rows follow the index of the load's largest partition, or else that of the partition with the fewest tablets. So a push
+over 30 partitions waits for one or two replica sets, and for a third across generations.
+
+Limits: one file load fills one stripe, whatever its size; the model has only pushes. A partition has at most 4,096 tablets.
+A snapshot carries the versions of all tablets of each changed partition. The model omits the target's last checkpoint, up to
+15 s on such a node.
