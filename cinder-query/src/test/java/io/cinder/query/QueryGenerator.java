@@ -58,6 +58,7 @@ final class QueryGenerator {
             SELECT * FROM (SELECT s, k, COUNT(*) c FROM t WHERE {condition} GROUP BY ROLLUP (s, k)) x WHERE k IS NULL
             SELECT COUNT(*) FROM (SELECT k FROM t WHERE {condition} GROUP BY ROLLUP (k, s), d) x
             SELECT k, COUNT(*) FROM t WHERE id < 0 GROUP BY ROLLUP (k)
+            SELECT t.id, u.id FROM t {join} u ON t.k = u.k AND ((t.s {comparison} {text} AND {joinFilter}) OR (t.id < 20 AND u.id {comparison} {small}))
             SELECT * FROM (SELECT id, s, wide, ROW_NUMBER() OVER (PARTITION BY {column}, {condition} ORDER BY {column} {direction}, id) n FROM t) x WHERE n {comparison} {small} ORDER BY id
             SELECT * FROM (SELECT t.id, u.s, ROW_NUMBER() OVER (ORDER BY u.s, u.id, t.id) n FROM t {join} u ON {correlation}) x WHERE n < {small} ORDER BY n
             SELECT t.id, u.id FROM t {join} u ON {correlation} WHERE {joinFilter} ORDER BY u.s {direction}, 1, 2 LIMIT {small} OFFSET {small}

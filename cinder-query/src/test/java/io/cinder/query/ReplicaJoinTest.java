@@ -50,6 +50,16 @@ class ReplicaJoinTest {
     }
 
     @Test
+    void filtersEachTableByItsPartOfOr() {
+        String sql = """
+                SELECT COUNT(*) FROM sales s JOIN receipts r ON s.id = r.id
+                WHERE (s.item = 1 AND r.id < 100) OR (s.item = 2 AND r.id < 200 AND s.id + r.id > 4)""";
+
+        assertThat(cluster.queryRows(sql)).containsExactly("5");
+        assertThat(cluster.listGatheredRowCounts(sql, "receipts")).containsExactly(200L);
+    }
+
+    @Test
     void joinsLocallyBeforeUpgradeIsFinalized() {
         cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_1);
 

@@ -2,6 +2,7 @@ package io.cinder.query.plan;
 
 import io.cinder.core.schema.DataType;
 import io.cinder.query.plan.PlanNode.JoinKey;
+import io.cinder.sql.expression.Comparison;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.expression.TypeRules;
@@ -58,6 +59,7 @@ final class JoinGraph {
     }
 
     PlanNode buildPlan(List<Expression> outputs) {
+        pendingInputs.replaceAll(this::addImpliedFilters);
         Input first = Collections.max(
                 pendingInputs, Comparator.comparingDouble(input -> input.size().rowCount()));
         markJoined(first);
@@ -72,6 +74,42 @@ final class JoinGraph {
                 outputs.stream()
                         .map(output -> renumberColumns(output, joinedColumns))
                         .toList());
+    }
+
+    /// In `(a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)`, only rows with `a.x = 1 OR a.x = 3` can match.
+    private Input addImpliedFilters(Input input) {
+        List<Expression> filters = pendingConditions.stream()
+                .flatMap(condition -> findImpliedFilter(condition, input).stream())
+                .map(filter -> renumberColumns(filter, input.columns()))
+                .toList();
+        if (filters.isEmpty() || input.isPreserved()) {
+            return input;
+        }
+        PlanNode filtered = Pushdown.addFilter(input.plan(), filters);
+        return new Input(
+                filtered, input.index(), input.columns(), estimator.estimateRows(filtered), /* isPreserved= */ false);
+    }
+
+    /// Computed operands are excluded, because they could fail for rows that have no match.
+    private Optional<Expression> findImpliedFilter(Expression condition, Input input) {
+        if (!(condition instanceof Expression.Call call)) {
+            return Optional.empty();
+        }
+        if (!call.isConnective()) {
+            boolean isFilter = Comparison.findComparison(call.function()).isPresent()
+                    && call.arguments().stream().noneMatch(Expression.Call.class::isInstance)
+                    && call.streamColumnIndexes().allMatch(column -> getInputIndex(column) == input.index());
+            return isFilter ? Optional.of(call) : Optional.empty();
+        }
+        List<Expression> operands = call.arguments().stream()
+                .flatMap(operand -> findImpliedFilter(operand, input).stream())
+                .toList();
+        if (operands.isEmpty()
+                || (call.function().equals("or")
+                        && operands.size() < call.arguments().size())) {
+            return Optional.empty();
+        }
+        return Optional.of(operands.size() == 1 ? operands.getFirst() : binder.bindCall(call.function(), operands));
     }
 
     /// Returns the matches per joined row, or infinity without a key. A key is assumed to be unique in the smaller of
