@@ -18,18 +18,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileLoadCrashTest {
     private static final int ROW_COUNT = 60_000;
 
-    @Test
-    void commitsOnceAtOneInstantThroughLossOfSubmitterLeaderAndDisk() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void commitsOnceAtOneInstantThroughLossOfSubmitterLeaderAndDisk(boolean hasSharedTablets) throws IOException {
         try (TestCluster cluster = TestCluster.start();
                 ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
             LocalCluster processes = cluster.getLocalCluster();
-            String database =
-                    cluster.createDatabase(FileLoadTest.CREATE_TABLE + " PROPERTIES ('shared_tablets' = 'false')");
+            String database = cluster.createDatabase(
+                    FileLoadTest.CREATE_TABLE + " PROPERTIES ('shared_tablets' = '%b')".formatted(hasSharedTablets));
             Path file = Files.write(
                     processes.getImportDirectory().resolve("sales.csv"),
                     IntStream.range(0, ROW_COUNT)

@@ -18,7 +18,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutineLoadFaultTest {
     private static final int PARTITION_COUNT = 4;
@@ -26,12 +27,12 @@ class RoutineLoadFaultTest {
     private final AtomicBoolean stopping = new AtomicBoolean();
     private final AtomicInteger sentCountPerPartition = new AtomicInteger();
 
-    @Test
-    void loadsEachRecordOnceWhileNodesTheLeaderAndTheBrokerFail() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void loadsEachRecordOnceWhileNodesTheLeaderAndTheBrokerFail(boolean hasSharedTablets) throws Exception {
         try (var cluster = TestCluster.start();
                 var broker = new KafkaBroker();
-                var topic =
-                        new TopicFixture(cluster, broker, PARTITION_COUNT, Map.of(), /* hasSharedTablets= */ false)) {
+                var topic = new TopicFixture(cluster, broker, PARTITION_COUNT, Map.of(), hasSharedTablets)) {
             topic.createJob("COLUMNS (id, part = __kafka_partition)", TopicFixture.FROM_BEGINNING);
             CompletableFuture<Void> producer =
                     CompletableFuture.runAsync(() -> produceRecords(topic), Thread::startVirtualThread);

@@ -21,10 +21,12 @@ final class Batches {
             DUPLICATE KEY (batch_id, item_id) PARTITION BY date_trunc('day', sold_on)
             DISTRIBUTED BY HASH (item_id) BUCKETS 8""";
 
-    /// For fault tests: each batch reaches 16 tablets, on all nodes.
-    static final String CREATE_BUCKETED_TABLE = CREATE_TABLE + " PROPERTIES ('shared_tablets' = 'false')";
-
     private Batches() {}
+
+    /// Without shared tablets, each batch reaches 16 tablets, on all nodes.
+    static String formatCreateTable(boolean hasSharedTablets) {
+        return CREATE_TABLE + " PROPERTIES ('shared_tablets' = '%b')".formatted(hasSharedTablets);
+    }
 
     static String formatRows(int batchId, int rowCount) {
         return IntStream.range(0, rowCount)

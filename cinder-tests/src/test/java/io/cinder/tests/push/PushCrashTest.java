@@ -11,13 +11,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PushCrashTest {
-    @Test
-    void keepsAcknowledgedBatchesAndAbortsOrphanedUploadAfterAllProcessesAreKilled() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsAcknowledgedBatchesAndAbortsOrphanedUploadAfterAllProcessesAreKilled(boolean hasSharedTablets)
+            throws IOException {
         try (TestCluster cluster = TestCluster.start()) {
-            String database = cluster.createDatabase(Batches.CREATE_BUCKETED_TABLE);
+            String database = cluster.createDatabase(Batches.formatCreateTable(hasSharedTablets));
             var nextBatchId = new AtomicInteger(1);
             Set<Integer> acknowledgedIds = ConcurrentHashMap.newKeySet();
             cluster.getNodes()

@@ -8,8 +8,9 @@ import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TwoPhaseCrashTest {
@@ -19,9 +20,10 @@ class TwoPhaseCrashTest {
         options.nodeCount = 3;
     });
 
-    @Test
-    void refusesLoadThatWaitedOnPausedNodeWhileItsLabelWasReused() {
-        var client = new TwoPhaseClient(cluster, cluster.createDatabase(Batches.CREATE_BUCKETED_TABLE));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesLoadThatWaitedOnPausedNodeWhileItsLabelWasReused(boolean hasSharedTablets) {
+        var client = new TwoPhaseClient(cluster, cluster.createDatabase(Batches.formatCreateTable(hasSharedTablets)));
         LocalProcess pausedNode = cluster.getNodes().get(2);
         RawRequest load = client.createStep("load", "a", Batches.formatRows(1, Batches.ROW_COUNT));
         client.sendStep(2, "begin", "a");
@@ -49,10 +51,12 @@ class TwoPhaseCrashTest {
         assertThat(client.readBatchIds()).containsExactly(1);
     }
 
-    @Test
-    void commitsPreparedTransactionsAfterAllProcessesAreKilledAndTheLoaderLosesItsDisk() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void commitsPreparedTransactionsAfterAllProcessesAreKilledAndTheLoaderLosesItsDisk(boolean hasSharedTablets)
+            throws IOException {
 
-        var client = new TwoPhaseClient(cluster, cluster.createDatabase(Batches.CREATE_BUCKETED_TABLE));
+        var client = new TwoPhaseClient(cluster, cluster.createDatabase(Batches.formatCreateTable(hasSharedTablets)));
         long id = client.precommitBatch(0, 1);
         client.sendStep(0, "begin", "a");
         client.loadBatch(0, "a", 2);
