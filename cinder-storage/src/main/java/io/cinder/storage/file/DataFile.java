@@ -1,5 +1,6 @@
 package io.cinder.storage.file;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -195,14 +196,16 @@ public final class DataFile {
     /// Returns a copy of a range.
     ///
     /// @throws CinderException with `CORRUPT_DATA` if the range does not exist, or with `DISK_FAILURE`
-    public ByteBuffer readRange(long offset, int length) {
+    public ByteBuffer readRange(long offset, int length) { return readRange(offset, length, /* bypassesPageCache= */ false); }
+
+ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
         byte[] contents = cachedContents;
         if (contents != null) {
             return ByteBuffer.wrap(Arrays.copyOfRange(contents, (int) offset, (int) offset + length));
         }
         ByteBuffer target = ByteBuffer.allocate(length);
         try {
-            directory.handles.accessFile(this, file -> file.readFully(offset, target));
+            directory.handles.accessFile(this, bypassesPageCache ? file -> file.readUncached(offset, target) : file -> file.readFully(offset, target));
         } catch (IOException failure) {
             boolean isAbsent = failure instanceof EOFException || failure instanceof NoSuchFileException;
             throw new CinderException(
@@ -223,13 +226,12 @@ public final class DataFile {
         recordWrite(offset, length);
     }
 
-    /// Appends `source` durably, past the page cache. The caller must be the file's only writer.
+    /// Appends `source` past the page cache. The caller must be the file's only writer.
     void appendUncached(ByteBuffer source) throws IOException {
         long offset = getSizeBytes();
         int length = source.remaining();
-        directory.handles.accessFile(this, file -> file.writeUncached(offset, source));
-        recordWrite(offset, length);
-        sync();
+        var isOnDevice = new AtomicBoolean();
+directory.handles.accessFile(this, file -> isOnDevice.set(file.writeUncached(offset, source))); recordWrite(offset, length); if (!isOnDevice.get()) { sync(); }
     }
 
     private void recordWrite(long offset, int length) {

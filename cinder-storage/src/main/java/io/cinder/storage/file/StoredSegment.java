@@ -39,14 +39,19 @@ public final class StoredSegment implements SegmentSource {
     }
 
     @Override
-    public ByteBuffer readRange(long offset, int length) {
+    public ByteBuffer readRange(long offset, int length) { return readRange(offset, length, /* bypassesPageCache= */ false); }
+
+/// Reads a range of a pass over the whole segment, without evicting what queries read from the page cache.
+public ByteBuffer readUncached(long offset, int length) { return readRange(offset, length, file.getKind() != FileKind.LOG); }
+
+private ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
         if (offset < 0 || length < 0 || offset > sizeBytes - length) {
             throw new CinderException(
                     ErrorCode.CORRUPT_DATA,
                     "Range with offset=%d and length=%d is outside a segment of sizeBytes=%d in path=%s"
                             .formatted(offset, length, sizeBytes, file.getPath()));
         }
-        return file.readRange(fileOffset + offset, length);
+        return file.readRange(fileOffset + offset, length, bypassesPageCache);
     }
 
     /// Returns all bytes of a segment that is known to fit in memory.

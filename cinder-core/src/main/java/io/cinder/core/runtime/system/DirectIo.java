@@ -1,5 +1,8 @@
 package io.cinder.core.runtime.system;
 
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Objects;
+import java.util.Deque;
 import com.google.common.collect.Sets;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,33 +27,62 @@ public final class DirectIo {
 
     private static final Set<OpenOption> DIRECT_OPTIONS = findDirectOptions();
 
+    /// There are as many as transfers ever ran at once. A new one would cost as much CPU time as its transfer.
+    private static final Deque<ByteBuffer> FREE_BUFFERS = new ConcurrentLinkedDeque<>();
+
+    private interface Transfer {
+        void run(FileChannel channel, ByteBuffer blocks) throws IOException;
+    }
+
     private DirectIo() {}
 
     /// Fills `target` with the bytes from `position` on, or throws `EOFException`.
     public static void readFully(Path path, long position, ByteBuffer target) throws IOException {
-        long endPosition = position + target.remaining();
-        try {
-            readBlocks(path, endPosition, target, DIRECT_OPTIONS);
-        } catch (IOException | UnsupportedOperationException _) {
-            // A file system without direct I/O, or with larger blocks, refuses it. Any other failure recurs here.
-            readBlocks(path, endPosition, target, Set.of());
+        try (var file = new LocalFile(path, FileChannel.open(path))) {
+            file.readUncached(position, target);
         }
+    }
+
+    /// Fills as much of `target` as direct I/O provides.
+    static void tryReadBlocks(Path path, long position, ByteBuffer target) {
+        long endPosition = position + target.remaining();
+        tryTransfer(path, StandardOpenOption.READ, (channel, blocks) -> {
+            while (target.hasRemaining()) {
+                long nextPosition = endPosition - target.remaining();
+                int skippedBytes = (int) (nextPosition % BLOCK_BYTES);
+                long blockCount = Math.ceilDiv((long) skippedBytes + target.remaining(), BLOCK_BYTES);
+                blocks.clear().limit((int) Math.min(blockCount * BLOCK_BYTES, MAX_TRANSFER_BYTES));
+                int length = channel.read(blocks, nextPosition - skippedBytes) - skippedBytes;
+                if (length <= 0) {
+                    return;
+                }
+                target.put(blocks.slice(skippedBytes, Math.min(length, target.remaining())));
+            }
+        });
     }
 
     /// Writes as many whole blocks of `source` as direct I/O accepts, and leaves the other bytes remaining.
     static void tryWriteBlocks(Path path, long position, ByteBuffer source) {
         long endPosition = position + source.remaining();
-        try (FileChannel channel =
-                        FileChannel.open(path, Sets.union(DIRECT_OPTIONS, Set.of(StandardOpenOption.WRITE)));
-                Arena arena = Arena.ofConfined()) {
-            ByteBuffer blocks = arena.allocate(MAX_TRANSFER_BYTES, BLOCK_BYTES).asByteBuffer();
+        tryTransfer(path, StandardOpenOption.WRITE, (channel, blocks) -> {
             while (source.remaining() >= BLOCK_BYTES) {
                 int length = Math.min(source.remaining() / BLOCK_BYTES * BLOCK_BYTES, MAX_TRANSFER_BYTES);
                 blocks.clear().put(0, source, source.position(), length).limit(length);
                 source.position(source.position() + channel.write(blocks, endPosition - source.remaining()));
             }
+        });
+    }
+
+    private static void tryTransfer(Path path, OpenOption mode, Transfer transfer) {
+        ByteBuffer blocks = Objects.requireNonNullElseGet(
+                FREE_BUFFERS.poll(), () -> Arena.ofAuto().allocate(MAX_TRANSFER_BYTES, BLOCK_BYTES).asByteBuffer());
+        try (FileChannel channel = FileChannel.open(path, Sets.union(DIRECT_OPTIONS, Set.of(mode)))) {
+            transfer.run(channel, blocks);
         } catch (IOException | UnsupportedOperationException refusal) {
-            // Any failure other than a refusal of direct I/O recurs in the caller's ordinary write.
+            // A file system without direct I/O, or with larger blocks, refuses it. Any other failure recurs in the
+            // caller's ordinary transfer.
+        } finally {
+            FREE_BUFFERS.push(blocks);
         }
     }
 
@@ -61,25 +93,6 @@ public final class DirectIo {
             return Set.of((OpenOption) options.getField("DIRECT").get(null));
         } catch (ReflectiveOperationException _) {
             return Set.of();
-        }
-    }
-
-    /// Fills the rest of `target` with the bytes before `endPosition`.
-    private static void readBlocks(Path path, long endPosition, ByteBuffer target, Set<OpenOption> options)
-            throws IOException {
-        long transferBytes = Math.min(MAX_TRANSFER_BYTES, (target.remaining() / BLOCK_BYTES + 2L) * BLOCK_BYTES);
-        try (FileChannel channel = FileChannel.open(path, options);
-                Arena arena = Arena.ofConfined()) {
-            ByteBuffer blocks = arena.allocate(transferBytes, BLOCK_BYTES).asByteBuffer();
-            while (target.hasRemaining()) {
-                long position = endPosition - target.remaining();
-                int skippedBytes = (int) (position % BLOCK_BYTES);
-                int length = channel.read(blocks.clear(), position - skippedBytes) - skippedBytes;
-                if (length <= 0) {
-                    throw new EOFException("File %s ends before position=%d".formatted(path, endPosition));
-                }
-                target.put(blocks.slice(skippedBytes, Math.min(length, target.remaining())));
-            }
         }
     }
 }

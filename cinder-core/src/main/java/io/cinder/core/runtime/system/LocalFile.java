@@ -43,10 +43,17 @@ final class LocalFile implements DiskFile {
     }
 
     @Override
-    public void writeUncached(long position, ByteBuffer source) throws IOException {
+    public void readUncached(long position, ByteBuffer target) throws IOException {
+long endPosition = position + target.remaining();
+DirectIo.tryReadBlocks(path, position, target);
+readFully(endPosition - target.remaining(), target);
+}
+
+@Override
+public boolean writeUncached(long position, ByteBuffer source) throws IOException {
         long endPosition = position + source.remaining();
         DirectIo.tryWriteBlocks(path, position, source);
-        writeFully(endPosition - source.remaining(), source);
+        boolean isComplete = !source.hasRemaining(); writeFully(endPosition - source.remaining(), source); return isComplete;
     }
 
     @Override
