@@ -111,16 +111,27 @@ public abstract sealed class ColumnVector permits LongVector, Int128Vector, Stri
 
     /// Moves `count` rows from `startRow` on to the start, and discards the others.
     public final void retainRange(int startRow, int count) {
+        moveRows(startRow, 0, count);
+        clearNulls(count, nulls.length);
+    }
+
+    /// Copies `count` rows within this vector. The ranges may overlap.
+    public final void moveRows(int startRow, int targetRow, int count) {
         if (mayHaveNulls) {
-            System.arraycopy(nulls, startRow, nulls, 0, count);
-            Arrays.fill(nulls, count, nulls.length, false);
+            System.arraycopy(nulls, startRow, nulls, targetRow, count);
         }
-        moveValuesToStart(startRow, count);
+        moveValues(startRow, targetRow, count);
+    }
+
+    public final void clearNulls(int startRow, int endRow) {
+        if (mayHaveNulls) {
+            Arrays.fill(nulls, startRow, endRow, false);
+        }
     }
 
     abstract void resizeValues(int capacity);
 
-    abstract void moveValuesToStart(int startRow, int count);
+    abstract void moveValues(int startRow, int targetRow, int count);
 
     abstract void retainValues(int[] rowIndexes, int count);
 

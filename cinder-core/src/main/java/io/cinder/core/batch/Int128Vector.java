@@ -54,9 +54,9 @@ public final class Int128Vector extends ColumnVector {
     }
 
     @Override
-    void moveValuesToStart(int startRow, int count) {
-        System.arraycopy(highWords, startRow, highWords, 0, count);
-        System.arraycopy(lowWords, startRow, lowWords, 0, count);
+    void moveValues(int startRow, int targetRow, int count) {
+        System.arraycopy(highWords, startRow, highWords, targetRow, count);
+        System.arraycopy(lowWords, startRow, lowWords, targetRow, count);
     }
 
     @Override

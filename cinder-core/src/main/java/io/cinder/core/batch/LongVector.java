@@ -35,8 +35,8 @@ public final class LongVector extends ColumnVector {
     }
 
     @Override
-    void moveValuesToStart(int startRow, int count) {
-        System.arraycopy(values, startRow, values, 0, count);
+    void moveValues(int startRow, int targetRow, int count) {
+        System.arraycopy(values, startRow, values, targetRow, count);
     }
 
     @Override

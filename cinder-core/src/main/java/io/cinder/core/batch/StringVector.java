@@ -62,8 +62,8 @@ public final class StringVector extends ColumnVector {
     }
 
     @Override
-    void moveValuesToStart(int startRow, int count) {
-        System.arraycopy(codes, startRow, codes, 0, count);
+    void moveValues(int startRow, int targetRow, int count) {
+        System.arraycopy(codes, startRow, codes, targetRow, count);
     }
 
     @Override

@@ -10,9 +10,11 @@ public interface DiskFile extends Closeable {
     void readFully(long position, ByteBuffer target) throws IOException;
 
     /// Like [#readFully], for a large range that is unlikely to be read again soon.
-default void readUncached(long position, ByteBuffer target) throws IOException { readFully(position, target); }
+    default void readUncached(long position, ByteBuffer target) throws IOException {
+        readFully(position, target);
+    }
 
-default ByteBuffer readAllBytes() throws IOException {
+    default ByteBuffer readAllBytes() throws IOException {
         ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(getSizeBytes()));
         readFully(0, contents);
         return contents.clear();
@@ -23,7 +25,9 @@ default ByteBuffer readAllBytes() throws IOException {
 
     /// Like [#writeFully], for a large range that nothing else writes near and that is unlikely to be read soon.
     /// Returns whether all of it has reached the device, which is still not durable.
-default boolean writeUncached(long position, ByteBuffer source) throws IOException { writeFully(position, source); return false;
+    default boolean writeUncached(long position, ByteBuffer source) throws IOException {
+        writeFully(position, source);
+        return false;
     }
 
     /// Makes the contents and the size durable.

@@ -1,6 +1,5 @@
 package io.cinder.storage.file;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.stream.Stream;
@@ -196,16 +196,22 @@ public final class DataFile {
     /// Returns a copy of a range.
     ///
     /// @throws CinderException with `CORRUPT_DATA` if the range does not exist, or with `DISK_FAILURE`
-    public ByteBuffer readRange(long offset, int length) { return readRange(offset, length, /* bypassesPageCache= */ false); }
+    public ByteBuffer readRange(long offset, int length) {
+        return readRange(offset, length, /* bypassesPageCache= */ false);
+    }
 
-ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
+    ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
         byte[] contents = cachedContents;
         if (contents != null) {
             return ByteBuffer.wrap(Arrays.copyOfRange(contents, (int) offset, (int) offset + length));
         }
         ByteBuffer target = ByteBuffer.allocate(length);
         try {
-            directory.handles.accessFile(this, bypassesPageCache ? file -> file.readUncached(offset, target) : file -> file.readFully(offset, target));
+            directory.handles.accessFile(
+                    this,
+                    bypassesPageCache
+                            ? file -> file.readUncached(offset, target)
+                            : file -> file.readFully(offset, target));
         } catch (IOException failure) {
             boolean isAbsent = failure instanceof EOFException || failure instanceof NoSuchFileException;
             throw new CinderException(
@@ -231,7 +237,11 @@ ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
         long offset = getSizeBytes();
         int length = source.remaining();
         var isOnDevice = new AtomicBoolean();
-directory.handles.accessFile(this, file -> isOnDevice.set(file.writeUncached(offset, source))); recordWrite(offset, length); if (!isOnDevice.get()) { sync(); }
+        directory.handles.accessFile(this, file -> isOnDevice.set(file.writeUncached(offset, source)));
+        recordWrite(offset, length);
+        if (!isOnDevice.get()) {
+            sync();
+        }
     }
 
     private void recordWrite(long offset, int length) {

@@ -39,12 +39,16 @@ public final class StoredSegment implements SegmentSource {
     }
 
     @Override
-    public ByteBuffer readRange(long offset, int length) { return readRange(offset, length, /* bypassesPageCache= */ false); }
+    public ByteBuffer readRange(long offset, int length) {
+        return readRange(offset, length, /* bypassesPageCache= */ false);
+    }
 
-/// Reads a range of a pass over the whole segment, without evicting what queries read from the page cache.
-public ByteBuffer readUncached(long offset, int length) { return readRange(offset, length, file.getKind() != FileKind.LOG); }
+    /// Reads a range of a pass over the whole segment, without evicting what queries read from the page cache.
+    public ByteBuffer readUncached(long offset, int length) {
+        return readRange(offset, length, file.getKind() != FileKind.LOG);
+    }
 
-private ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
+    private ByteBuffer readRange(long offset, int length, boolean bypassesPageCache) {
         if (offset < 0 || length < 0 || offset > sizeBytes - length) {
             throw new CinderException(
                     ErrorCode.CORRUPT_DATA,

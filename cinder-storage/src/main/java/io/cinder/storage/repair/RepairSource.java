@@ -113,7 +113,8 @@ public final class RepairSource {
                 .readSegments(
                         WorkClass.COPY,
                         List.of(segment),
-                        () -> new ReadSegmentRange.Response(segment.readUncached(request.segmentOffset(), length), delay))
+                        () -> new ReadSegmentRange.Response(
+                                segment.readUncached(request.segmentOffset(), length), delay))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         verifySegment(request.tabletId(), request.location());

@@ -1,5 +1,7 @@
 package io.cinder.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
@@ -14,12 +16,14 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/// The blocks of one round of a merge, as consecutive rows of a batch. Reusable; not thread-safe.
+/// The blocks of one round of a merge, and their selected rows as a batch. Reusable; not thread-safe.
 ///
-/// Sort and hash columns, and strings without a [MergedDictionary], are decoded when a block is added. Of the other
-/// columns, only the selected rows are decoded, just before they are written, so that they never leave the CPU cache.
+/// Strings without a [MergedDictionary] are decoded when a block is added, because their size limits the round. Of the
+/// other columns, only the selected rows are decoded, just before their use, so that they stay in the CPU cache.
 final class MergeBuffer {
     private static final int[] NO_CODES = {};
 
@@ -28,6 +32,10 @@ final class MergeBuffer {
     private final ColumnBatch rows;
     private final boolean[] isDeferred;
     private final Map<Integer, MergedDictionary> dictionariesByColumnIndex = new HashMap<>();
+
+    /// By column index, one block of a sort column.
+    private final Map<Integer, ColumnVector> keyVectors = new HashMap<>();
+
     private final List<MergeBlock> blocks = new ArrayList<>();
     private final IdentityHashMap<ColumnChunk, Integer> firstCodes = new IdentityHashMap<>();
     private final UsedCodes usedCodes = new UsedCodes();
@@ -63,11 +71,11 @@ final class MergeBuffer {
 
     /// Empties the buffer for a merge whose string columns have these dictionaries.
     void reset(Map<Integer, MergedDictionary> dictionaries) {
+        keyVectors.clear();
         dictionariesByColumnIndex.clear();
         dictionariesByColumnIndex.putAll(dictionaries);
         for (int index = 0; index < isDeferred.length; index++) {
-            isDeferred[index] = !isKey(columns.get(index))
-                    && (!(rows.getVector(index) instanceof StringVector) || dictionaries.containsKey(index));
+            isDeferred[index] = !(rows.getVector(index) instanceof StringVector) || dictionaries.containsKey(index);
         }
         clear();
     }
@@ -98,58 +106,59 @@ final class MergeBuffer {
         rows.setRowCount(offset + block.getRowCount());
         rows.ensureCapacity(rows.getRowCount());
         for (int columnIndex = 0; columnIndex < isDeferred.length; columnIndex++) {
-            if (isDeferred[columnIndex]) {
-                continue;
-            }
-            if (rows.getVector(columnIndex) instanceof StringVector strings && !hasMergedDictionary(columnIndex)) {
-                decodeStrings(block.chunks().get(columnIndex), block.blockIndex(), strings, offset);
-            } else {
-                decodeRows(block, columnIndex, 0, block.getRowCount(), offset);
+            if (!isDeferred[columnIndex]) {
+                decodeStrings(
+                        block.chunks().get(columnIndex),
+                        block.blockIndex(),
+                        (StringVector) rows.getVector(columnIndex),
+                        offset);
             }
         }
         blocks.add(block);
     }
 
     SortKey getLastKey() {
-        return new SortKey(schema, rows, rows.getRowCount() - 1);
+        MergeBlock block = blocks.getLast();
+        int rowCount = block.getRowCount();
+        return new SortKey(
+                schema,
+                columnIndex -> readKeyValues(block, rows.getRowCount() - rowCount, columnIndex, rowCount - 1, rowCount)
+                        .apply(rowCount - 1));
     }
 
-    /// Makes the vector of a column hold its values, until the next call.
+    /// Makes the vector of a column hold its values, until the next call. Sort and hash columns always hold theirs.
     void loadColumn(int columnIndex) {
-        if (!isDeferred[columnIndex]) {
-            return;
-        }
-        ColumnVector vector = rows.getVector(columnIndex);
-        if (!(vector instanceof StringVector)) {
-            vector.clear();
-        }
-        int offset = 0;
-        for (int index = 0; index < blocks.size(); index++) {
-            MergeBlock block = blocks.get(index);
-            if (block.firstRow() < endRows[index]) {
-                decodeRows(block, columnIndex, block.firstRow(), endRows[index], offset);
-            }
-            offset += block.getRowCount();
+        if (isDeferred[columnIndex] && !isKey(columns.get(columnIndex))) {
+            collectRows(columnIndex);
         }
     }
 
-    /// Selects the unwritten rows up to `maxKey`, or all if it is null, and returns the blocks that have later rows.
+    /// Reduces the batch to the unwritten rows up to `maxKey`, or all if it is null, and returns the blocks that have
+    /// later rows.
     List<MergeBlock> selectRows(@Nullable SortKey maxKey) {
         selectedRows = ScratchArrays.ensureLength(selectedRows, rows.getRowCount());
         selectedCount = 0;
         List<MergeBlock> remainingBlocks = new ArrayList<>();
         endRows = ScratchArrays.ensureLength(endRows, blocks.size());
         int offset = 0;
+        int rowCount = 0;
         for (int index = 0; index < blocks.size(); index++) {
             MergeBlock block = blocks.get(index);
             int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
             endRows[index] = endRow;
-            selectBlockRows(block, endRow, offset);
+            selectBlockRows(block, endRow, rowCount - block.firstRow());
             if (endRow < block.getRowCount()) {
                 remainingBlocks.add(block.withFirstRow(endRow));
             }
             offset += block.getRowCount();
+            rowCount += endRow - block.firstRow();
         }
+        for (int columnIndex = 0; columnIndex < isDeferred.length; columnIndex++) {
+            if (!isDeferred[columnIndex] || isKey(columns.get(columnIndex))) {
+                collectRows(columnIndex);
+            }
+        }
+        rows.setRowCount(rowCount);
         return remainingBlocks;
     }
 
@@ -166,11 +175,59 @@ final class MergeBuffer {
                 || schema.hashColumnIds().contains(column.id());
     }
 
-    private void decodeRows(MergeBlock block, int columnIndex, int startRow, int endRow, int offset) {
+    /// Puts the rows of all blocks up to their `endRows` at the start of a column's vector.
+    private void collectRows(int columnIndex) {
+        ColumnVector vector = rows.getVector(columnIndex);
+        if (!(vector instanceof StringVector)) {
+            vector.clear();
+        }
+        int offset = 0;
+        int targetRow = 0;
+        for (int index = 0; index < blocks.size(); index++) {
+            MergeBlock block = blocks.get(index);
+            int count = endRows[index] - block.firstRow();
+            if (!isDeferred[columnIndex]) {
+                vector.moveRows(offset + block.firstRow(), targetRow, count);
+            } else if (count > 0) {
+                // The decoder may also write the block's rows before and after the range.
+                decodeRows(block, columnIndex, block.firstRow(), endRows[index], vector, targetRow);
+                if (block.firstRow() > 0) {
+                    vector.moveRows(targetRow + block.firstRow(), targetRow, count);
+                }
+                vector.clearNulls(targetRow + count, targetRow + block.getRowCount());
+            }
+            offset += block.getRowCount();
+            targetRow += count;
+        }
+    }
+
+    /// Returns the encoded values of the rows from `startRow` to `endRow` of the block at `offset`, until the next
+    /// call.
+    private IntFunction<byte @Nullable []> readKeyValues(
+            MergeBlock block, int offset, int columnIndex, int startRow, int endRow) {
+        if (!isDeferred[columnIndex]) {
+            return row -> SortKey.encodeValue(rows.getVector(columnIndex), offset + row);
+        }
+        ColumnVector vector = keyVectors.computeIfAbsent(columnIndex, _ -> createKeyVector(columnIndex));
+        vector.clearNulls(0, Segment.BLOCK_ROW_COUNT);
+        decodeRows(block, columnIndex, startRow, endRow, vector, 0);
+        return row -> SortKey.encodeValue(vector, row);
+    }
+
+    private ColumnVector createKeyVector(int columnIndex) {
+        ColumnVector vector = ColumnVector.create(columns.get(columnIndex).type(), Segment.BLOCK_ROW_COUNT);
+        if (vector instanceof StringVector strings) {
+            strings.shareDictionary(
+                    requireNonNull(dictionariesByColumnIndex.get(columnIndex)).entries());
+        }
+        return vector;
+    }
+
+    private void decodeRows(
+            MergeBlock block, int columnIndex, int startRow, int endRow, ColumnVector target, int offset) {
         MergedDictionary dictionary = dictionariesByColumnIndex.get(columnIndex);
         int[] codeMap =
                 dictionary == null ? NO_CODES : dictionary.codeMaps()[block.input().inputIndex][block.rowGroupIndex()];
-        ColumnVector target = rows.getVector(columnIndex);
         block.chunks().get(columnIndex).decodeBlockRows(block.blockIndex(), startRow, endRow, target, offset, scratch);
         if (codeMap.length > 0) {
             int[] codes = ((StringVector) target).getCodes();
@@ -224,12 +281,27 @@ final class MergeBuffer {
     private int findRowAfter(SortKey key, MergeBlock block, int offset) {
         int low = block.firstRow();
         int high = block.getRowCount();
+        // Each column narrows the range of the rows that equal `key` so far.
+        for (int index = 0; index < schema.sortColumnIds().size() && low < high; index++) {
+            IntFunction<byte @Nullable []> values = readKeyValues(
+                    block, offset, schema.getColumnIndex(schema.sortColumnIds().get(index)), low, high);
+            byte[] keyValue = key.getValue(index);
+            low = findFirstRow(low, high, row -> SortKey.VALUE_ORDER.compare(values.apply(row), keyValue) >= 0);
+            high = findFirstRow(low, high, row -> SortKey.VALUE_ORDER.compare(values.apply(row), keyValue) > 0);
+        }
+        return high;
+    }
+
+    /// Returns the first row that matches, or `endRow`. All rows after a match must match too.
+    private static int findFirstRow(int startRow, int endRow, IntPredicate matches) {
+        int low = startRow;
+        int high = endRow;
         // Most blocks end before the key, so the search starts at the last row.
         for (int row = high - 1; low < high; row = (low + high) >>> 1) {
-            if (SortKey.ORDER.compare(new SortKey(schema, rows, offset + row), key) <= 0) {
-                low = row + 1;
-            } else {
+            if (matches.test(row)) {
                 high = row;
+            } else {
+                low = row + 1;
             }
         }
         return low;

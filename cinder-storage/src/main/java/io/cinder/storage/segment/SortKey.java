@@ -12,11 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// A copy of one row's sort key, comparable across batches. It allocates, so merges take one per block.
 final class SortKey {
-    private static final Comparator<byte @Nullable []> VALUE_ORDER = Comparator.nullsFirst(Arrays::compareUnsigned);
+    static final Comparator<byte @Nullable []> VALUE_ORDER = Comparator.nullsFirst(Arrays::compareUnsigned);
 
     static final Comparator<SortKey> ORDER = (left, right) -> {
         int comparison = 0;
@@ -29,9 +30,13 @@ final class SortKey {
     private final List<byte @Nullable []> values = new ArrayList<>();
 
     SortKey(TableSchema schema, ColumnBatch batch, int row) {
+        this(schema, columnIndex -> encodeValue(batch.getVector(columnIndex), row));
+    }
+
+    /// @param encodeColumn returns the result of [#encodeValue] for a column index
+    SortKey(TableSchema schema, IntFunction<byte @Nullable []> encodeColumn) {
         for (int columnId : schema.sortColumnIds()) {
-            ColumnVector vector = batch.getVector(schema.getColumnIndex(columnId));
-            values.add(encodeValue(vector, row));
+            values.add(encodeColumn.apply(schema.getColumnIndex(columnId)));
         }
     }
 

@@ -1,10 +1,6 @@
 package io.cinder.core.runtime.system;
 
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Objects;
-import java.util.Deque;
 import com.google.common.collect.Sets;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -12,7 +8,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Deque;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /// Reads and writes past the page cache, where the file system supports that.
 ///
@@ -75,7 +74,8 @@ public final class DirectIo {
 
     private static void tryTransfer(Path path, OpenOption mode, Transfer transfer) {
         ByteBuffer blocks = Objects.requireNonNullElseGet(
-                FREE_BUFFERS.poll(), () -> Arena.ofAuto().allocate(MAX_TRANSFER_BYTES, BLOCK_BYTES).asByteBuffer());
+                FREE_BUFFERS.poll(),
+                () -> Arena.ofAuto().allocate(MAX_TRANSFER_BYTES, BLOCK_BYTES).asByteBuffer());
         try (FileChannel channel = FileChannel.open(path, Sets.union(DIRECT_OPTIONS, Set.of(mode)))) {
             transfer.run(channel, blocks);
         } catch (IOException | UnsupportedOperationException refusal) {

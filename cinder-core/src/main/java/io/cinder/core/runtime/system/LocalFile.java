@@ -44,16 +44,18 @@ final class LocalFile implements DiskFile {
 
     @Override
     public void readUncached(long position, ByteBuffer target) throws IOException {
-long endPosition = position + target.remaining();
-DirectIo.tryReadBlocks(path, position, target);
-readFully(endPosition - target.remaining(), target);
-}
+        long endPosition = position + target.remaining();
+        DirectIo.tryReadBlocks(path, position, target);
+        readFully(endPosition - target.remaining(), target);
+    }
 
-@Override
-public boolean writeUncached(long position, ByteBuffer source) throws IOException {
+    @Override
+    public boolean writeUncached(long position, ByteBuffer source) throws IOException {
         long endPosition = position + source.remaining();
         DirectIo.tryWriteBlocks(path, position, source);
-        boolean isComplete = !source.hasRemaining(); writeFully(endPosition - source.remaining(), source); return isComplete;
+        boolean isComplete = !source.hasRemaining();
+        writeFully(endPosition - source.remaining(), source);
+        return isComplete;
     }
 
     @Override
