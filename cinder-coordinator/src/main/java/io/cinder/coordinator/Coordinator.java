@@ -14,6 +14,7 @@ import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
+import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
@@ -22,6 +23,8 @@ import io.cinder.protocol.membership.FinalizeUpgrade;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.metadata.ReadTableSizes;
+import io.cinder.protocol.metadata.ReadTabletSizes;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks;
@@ -32,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /// One member of the coordinator group, above consensus. Confined to the event loop.
@@ -105,17 +109,14 @@ public final class Coordinator {
                 relayed -> CompletableFuture.completedFuture(
                         getLeaderTerm().recordHeartbeat(relayed.heartbeat(), relayed.relay())));
         rpc.registerRelay(new LeaderRelay(environment.scheduler(), rpc, replicatedLog)::relayRequest);
-        rpc.registerHandler(
-                GetClusterStatus.class,
-                _ -> replicatedLog
-                        .confirmLeadership()
-                        .thenApply(_ -> new GetClusterStatus.Response(
-                                name, getLeaderTerm().describeNodes())));
-        rpc.registerHandler(
-                CountTabletsAtRisk.class,
-                request -> replicatedLog
-                        .confirmLeadership()
-                        .thenApply(_ -> getLeaderTerm().countTabletsAtRisk(request.nodeNames())));
+        registerLeaderRead(
+                GetClusterStatus.class, (term, _) -> new GetClusterStatus.Response(name, term.describeNodes()));
+        registerLeaderRead(CountTabletsAtRisk.class, (term, request) -> term.countTabletsAtRisk(request.nodeNames()));
+        registerLeaderRead(
+                ReadTableSizes.class, (term, _) -> term.createSizeReader().readTableSizes());
+        registerLeaderRead(
+                ReadTabletSizes.class,
+                (term, request) -> term.createSizeReader().readTabletSizes(request.tableId()));
         rpc.registerHandler(FinalizeUpgrade.class, request -> getLeaderTerm().finalizeUpgrade(request.featureLevel()));
         rpc.registerHandler(
                 GetSupportedFeatureLevel.class,
@@ -127,6 +128,14 @@ public final class Coordinator {
         ClusterState loaded = ClusterState.loadState(store, config);
         loaded.transactions().addCloseListener(metrics::countClosedTransaction);
         return loaded;
+    }
+
+    private <R, Q extends LeaderRequest<R>> void registerLeaderRead(
+            Class<Q> type, BiFunction<LeaderTerm, Q, R> reader) {
+        rpc.registerHandler(
+                type,
+                request ->
+                        requireNonNull(log).confirmLeadership().thenApply(_ -> reader.apply(getLeaderTerm(), request)));
     }
 
     private LeaderTerm getLeaderTerm() {

@@ -12,6 +12,7 @@ import io.cinder.coordinator.machine.LogTimeRecorder;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LivenessMonitor;
+import io.cinder.coordinator.placement.SizeReader;
 import io.cinder.coordinator.placement.UsageTracker;
 import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
@@ -170,6 +171,10 @@ final class LeaderTerm {
 
     CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
         return new StopCheck(state.nodes(), state.tablets(), heartbeats).countTabletsAtRisk(nodeNames, describeNodes());
+    }
+
+    SizeReader createSizeReader() {
+        return new SizeReader(state.catalog(), usage);
     }
 
     CompletableFuture<Empty> finalizeUpgrade(int featureLevel) {

@@ -125,6 +125,8 @@ class RebalancingTest {
         cluster.nodes.get(1).gaps.put(sharedIds.getFirst(), 0L);
         cluster.advanceSeconds(1);
         assertThat(countTabletsAtRisk("node-1")).isOne();
+        assertThat(cluster.call(new CountTabletsAtRisk(List.of("node-1"))).tableIds())
+                .hasSize(1);
         assertThat(countTabletsAtRisk("node-2")).isZero();
 
         cluster.nodes.get(1).silent = true;

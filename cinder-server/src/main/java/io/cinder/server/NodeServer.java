@@ -169,7 +169,7 @@ public final class NodeServer {
 
         statements.registerFamily(
                 RoutineLoadParser::parseStatement, new RoutineLoadExecutor(this::connectToKafka, cipher));
-        statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node.metadata()));
+        statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(IndexStatement::parseStatement, IgnoredHints::executeStatement);
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
@@ -179,7 +179,7 @@ public final class NodeServer {
         var history = new LoadHistory(node, process.authenticator);
         statements.registerFamily(ShowTransactionStatement::parseStatement, history);
         engine.registerSystemTable(history.createSystemTable());
-        new InformationSchema(engine, node.metadata(), process.authenticator).registerTables();
+        new InformationSchema(engine, node, process.authenticator).registerTables();
         return statements;
     }
 

@@ -1,6 +1,7 @@
 package io.cinder.coordinator.balance;
 
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
@@ -24,12 +25,18 @@ public record StopCheck(NodeRegistry nodes, TabletDirectory tablets, HeartbeatTr
                 .map(status -> status.descriptor().getId())
                 .filter(nodeId -> !stoppingIds.contains(nodeId))
                 .collect(Collectors.toSet());
-        return new CountTabletsAtRisk.Response(stoppingIds.stream()
+        List<TabletState> tabletsAtRisk = stoppingIds.stream()
                 .flatMap(nodeId -> tablets.getNodeTablets(nodeId).stream())
                 .distinct()
                 .filter(tablet ->
                         !tablet.getPartition().isDropped() && !hasMajority(tablet.getPlacement(), remainingIds))
-                .count());
+                .toList();
+        return new CountTabletsAtRisk.Response(
+                tabletsAtRisk.size(),
+                tabletsAtRisk.stream()
+                        .map(tablet -> tablet.getTableDescriptor().id())
+                        .distinct()
+                        .toList());
     }
 
     private boolean hasMajority(TabletPlacement placement, Set<NodeId> remainingIds) {

@@ -7,9 +7,10 @@ import static io.cinder.core.schema.DataType.STRING;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
-import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryEngine;
+import io.cinder.query.QuerySession;
 import io.cinder.server.security.Authenticator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -29,18 +30,24 @@ public final class InformationSchema {
     static final String CHARACTER_SET = "utf8mb4";
 
     private final QueryEngine engine;
-    private final MetadataClient metadata;
+    private final NodeContext node;
     private final Authenticator authenticator;
 
-    public InformationSchema(QueryEngine engine, MetadataClient metadata, Authenticator authenticator) {
+    public InformationSchema(QueryEngine engine, NodeContext node, Authenticator authenticator) {
         this.engine = engine;
-        this.metadata = metadata;
+        this.node = node;
         this.authenticator = authenticator;
     }
 
     public void registerTables() {
         registerTable("SCHEMATA", defineSchemata(), InformationSchema::listDatabaseNames);
-        registerTable("TABLES", defineTables(), VisibleTable::listTables);
+        engine.registerSystemTable(new ListingTable<>(
+                "TABLES",
+                defineTables(),
+                (session, _) ->
+                        MeasuredTable.measureTables(
+                                listVisible(session, VisibleTable::listTables), node, session.timeout())
+                                .stream()));
         registerColumnTable("COLUMNS", defineColumns(), VisibleTable::listColumns);
         registerColumnTable("STATISTICS", defineStatistics(), VisibleTable::listSortColumns);
         // JDBC metadata calls read these tables, which describe kinds of objects that Cinder does not have.
@@ -77,17 +84,22 @@ public final class InformationSchema {
                 .addNulls(STRING, "SQL_PATH");
     }
 
-    private static ResultTable<VisibleTable> defineTables() {
-        return new ResultTable<VisibleTable>()
+    private static ResultTable<MeasuredTable> defineTables() {
+        return new ResultTable<MeasuredTable>()
                 .addText("TABLE_CATALOG", _ -> CATALOG)
-                .addText("TABLE_SCHEMA", VisibleTable::databaseName)
-                .addText("TABLE_NAME", VisibleTable::getName)
+                .addText("TABLE_SCHEMA", MeasuredTable::getDatabaseName)
+                .addText("TABLE_NAME", MeasuredTable::getName)
                 .addText("TABLE_TYPE", _ -> TABLE_TYPE)
                 .addText("ENGINE", _ -> ENGINE)
-                .addNulls(BIGINT, "TABLE_ROWS", "AVG_ROW_LENGTH", "DATA_LENGTH", "INDEX_LENGTH", "AUTO_INCREMENT")
+                .addColumn("TABLE_ROWS", BIGINT, MeasuredTable::getRowCount)
+                .addColumn("AVG_ROW_LENGTH", BIGINT, MeasuredTable::getMeanRowBytes)
+                .addColumn("DATA_LENGTH", BIGINT, MeasuredTable::getSizeBytes)
+                // Tools add this to DATA_LENGTH, which includes the indexes.
+                .addNumber("INDEX_LENGTH", _ -> 0)
+                .addNulls(BIGINT, "AUTO_INCREMENT")
                 .addNulls(DATETIME, "CREATE_TIME", "UPDATE_TIME")
                 .addText("TABLE_COLLATION", _ -> COLLATION)
-                .addText("TABLE_COMMENT", VisibleTable::getComment);
+                .addText("TABLE_COMMENT", MeasuredTable::getComment);
     }
 
     private static ResultTable<VisibleColumn> defineColumnIdentity() {
@@ -157,10 +169,13 @@ public final class InformationSchema {
 
     private <T> void registerTable(
             String name, ResultTable<T> definition, BiFunction<Catalog, UserAccount, List<T>> lister) {
-        engine.registerSystemTable(new ListingTable<>(name, definition, (session, _) -> {
-            Catalog catalog = Futures.awaitResult(metadata.takeSnapshot(List.of(), session.timeout()))
-                    .catalog();
-            return lister.apply(catalog, Futures.awaitResult(authenticator.getAccount(session.user()))).stream();
-        }));
+        engine.registerSystemTable(
+                new ListingTable<>(name, definition, (session, _) -> listVisible(session, lister).stream()));
+    }
+
+    private <T> List<T> listVisible(QuerySession session, BiFunction<Catalog, UserAccount, List<T>> lister) {
+        Catalog catalog = Futures.awaitResult(node.metadata().takeSnapshot(List.of(), session.timeout()))
+                .catalog();
+        return lister.apply(catalog, Futures.awaitResult(authenticator.getAccount(session.user())));
     }
 }

@@ -3,11 +3,15 @@ package io.cinder.server.sql;
 import com.google.common.primitives.Longs;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.ReadTabletSizes;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.sql.statement.PartitionNames;
@@ -15,6 +19,7 @@ import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class LayoutListing {
     private final TableSnapshot table;
     private final @Nullable Partitioning partitioning;
+
+    /// Null at feature level 1.
+    private final @Nullable Map<TabletId, Long> tabletSizesBytes;
 
     private record Tablet(PartitionSnapshot partition, int bucketIndex) {
         TabletDescriptor getDescriptor() {
@@ -39,6 +47,10 @@ final class LayoutListing {
         }
         table = snapshot;
         partitioning = table.descriptor().getSchema().partitioning();
+        tabletSizesBytes = context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2
+                ? null
+                : context.callCoordinator(new ReadTabletSizes(table.descriptor().id()))
+                        .sizesBytes();
     }
 
     StatementResult showPartitions(RowFilter filter) {
@@ -51,6 +63,14 @@ final class LayoutListing {
                 .addNumber(
                         "ReplicationNum", _ -> table.descriptor().definition().replicaCount())
                 .addNumber("VisibleVersion", partition -> Longs.max(partition.tabletVersions()))
+                .addColumn(
+                        "RowCount",
+                        DataType.BIGINT,
+                        partition -> tabletSizesBytes == null ? null : partition.rowCount())
+                .addColumn(
+                        "DataSize",
+                        DataType.BIGINT,
+                        partition -> sumSizes(partition.descriptor().tablets()))
                 .createResult(table.partitions().values(), filter);
     }
 
@@ -67,7 +87,17 @@ final class LayoutListing {
                 .addText(
                         "Replicas",
                         tablet -> formatNodeNames(tablet.getDescriptor().replicaNodeIds(), metadata))
+                .addColumn("DataSize", DataType.BIGINT, tablet -> sumSizes(List.of(tablet.getDescriptor())))
                 .createResult(tablets, filter);
+    }
+
+    private @Nullable Long sumSizes(List<TabletDescriptor> tablets) {
+        Map<TabletId, Long> sizesBytes = tabletSizesBytes;
+        return sizesBytes == null
+                ? null
+                : tablets.stream()
+                        .mapToLong(tablet -> sizesBytes.getOrDefault(tablet.id(), 0L))
+                        .sum();
     }
 
     private String getName(PartitionSnapshot partition) {

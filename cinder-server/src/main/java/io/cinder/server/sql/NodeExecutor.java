@@ -1,5 +1,6 @@
 package io.cinder.server.sql;
 
+import io.cinder.core.id.TableId;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
@@ -9,7 +10,9 @@ import io.cinder.sql.statement.NodeStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,12 +51,21 @@ public final class NodeExecutor implements StatementExecutor<NodeStatement> {
         if (nodeNames.size() < names.size()) {
             findCoordinatorRisk(coordinators, names).ifPresent(reasons::add);
         }
-        long tabletCount =
-                context.callCoordinator(new CountTabletsAtRisk(nodeNames)).tabletCount();
-        if (tabletCount > 0) {
-            reasons.add("%d tablets would lack a majority of complete, responsive replicas".formatted(tabletCount));
+        CountTabletsAtRisk.Response risk = context.callCoordinator(new CountTabletsAtRisk(nodeNames));
+        if (risk.tabletCount() > 0) {
+            reasons.add(describeTabletRisk(risk, context));
         }
         return STOP_VERDICT.createResult(List.of(reasons));
+    }
+
+    private static String describeTabletRisk(CountTabletsAtRisk.Response risk, StatementContext context) {
+        Set<TableId> tableIds = Set.copyOf(risk.tableIds());
+        String tableNames = VisibleTable.listTables(context.readCatalog(), context.getAccount()).stream()
+                .filter(table -> tableIds.contains(table.descriptor().id()))
+                .map(table -> table.databaseName() + "." + table.getName())
+                .collect(Collectors.joining(", "));
+        return "%d tablets would lack a majority of complete, responsive replicas%s"
+                .formatted(risk.tabletCount(), tableNames.isEmpty() ? "" : ", in " + tableNames);
     }
 
     /// A restarted coordinator needs more than a bare majority to rejoin, so only one may be away at a time.

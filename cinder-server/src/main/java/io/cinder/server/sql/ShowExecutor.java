@@ -5,8 +5,8 @@ import io.cinder.core.schema.DataType;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
 import io.cinder.protocol.metadata.Catalog;
-import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.node.NodeContext;
 import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
 import io.cinder.sql.statement.ShowStatement;
@@ -20,12 +20,22 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             .addText("Table", TableDefinition::name)
             .addText("Create Table", TableProperties::formatCreateStatement);
 
-    private static final ResultTable<VisibleTable> TABLE_STATUS = new ResultTable<VisibleTable>()
-            .addText("Name", VisibleTable::getName)
+    private static final ResultTable<MeasuredTable> TABLE_STATUS = new ResultTable<MeasuredTable>()
+            .addText("Name", MeasuredTable::getName)
             .addText("Engine", _ -> InformationSchema.ENGINE)
-            .addNulls(DataType.BIGINT, "Rows", "Data_length", "Index_length", "Auto_increment")
+            .addColumn("Rows", DataType.BIGINT, MeasuredTable::getRowCount)
+            .addColumn("Data_length", DataType.BIGINT, MeasuredTable::getSizeBytes)
+            .addNulls(DataType.BIGINT, "Index_length", "Auto_increment")
             .addText("Collation", _ -> InformationSchema.COLLATION)
-            .addText("Comment", VisibleTable::getComment);
+            .addText("Comment", MeasuredTable::getComment);
+
+    private static final ResultTable<MeasuredTable> DATA = new ResultTable<MeasuredTable>()
+            .addText("TableName", MeasuredTable::getName)
+            .addColumn("Size", DataType.BIGINT, MeasuredTable::getReplicatedBytes)
+            .addColumn("ReplicaCount", DataType.BIGINT, MeasuredTable::getReplicaCount)
+            .addColumn("RowCount", DataType.BIGINT, MeasuredTable::getRowCount)
+            .addColumn("DataSize", DataType.BIGINT, MeasuredTable::getSizeBytes)
+            .addText("DbName", MeasuredTable::getDatabaseName);
 
     private static final ResultTable<VisibleColumn> INDEXES = new ResultTable<VisibleColumn>()
             .addText("Table", column -> column.table().getName())
@@ -72,10 +82,10 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             .addText("Compiled", _ -> "Yes")
             .addNumber("Sortlen", _ -> 1);
 
-    private final MetadataClient metadata;
+    private final NodeContext node;
 
-    public ShowExecutor(MetadataClient metadata) {
-        this.metadata = metadata;
+    public ShowExecutor(NodeContext node) {
+        this.node = node;
     }
 
     @Override
@@ -88,7 +98,10 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             case ShowStatement.Tables show -> showTables(show, context);
             case ShowStatement.TableStatus show ->
                 TABLE_STATUS.createResult(
-                        listTables(context.resolveDatabaseName(show.databaseName()), context), filter);
+                        measureTables(listTables(context.resolveDatabaseName(show.databaseName()), context), context),
+                        filter);
+            case ShowStatement.Data show ->
+                DATA.createResult(measureTables(selectTables(show, context), context), filter);
             case ShowStatement.Columns show -> showColumns(show, context);
             case ShowStatement.Indexes show ->
                 INDEXES.createResult(readTable(show.table(), context).listSortColumns(), filter);
@@ -96,7 +109,8 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                 CREATE_TABLE.createResult(
                         List.of(context.readTable(show.table()).definition()), filter);
             case ShowStatement.Partitions show -> new LayoutListing(show.table(), context).showPartitions(filter);
-            case ShowStatement.Tablets show -> new LayoutListing(show.table(), context).showTablets(metadata, filter);
+            case ShowStatement.Tablets show ->
+                new LayoutListing(show.table(), context).showTablets(node.metadata(), filter);
             case ShowStatement.Engines _ -> ENGINES.createResult(List.of(InformationSchema.ENGINE), filter);
             case ShowStatement.CharacterSets _ ->
                 CHARACTER_SETS.createResult(List.of(InformationSchema.CHARACTER_SET), filter);
@@ -131,6 +145,20 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             result.addText("Privileges", _ -> "").addText("Comment", VisibleColumn::getComment);
         }
         return result.createResult(readTable(show.table(), context).listColumns(), show.filter());
+    }
+
+    private List<MeasuredTable> measureTables(List<VisibleTable> tables, StatementContext context) {
+        return MeasuredTable.measureTables(tables, node, context.getCoordinatorTimeout());
+    }
+
+    private static List<VisibleTable> selectTables(ShowStatement.Data show, StatementContext context) {
+        if (show.table() != null) {
+            return List.of(readTable(show.table(), context));
+        }
+        String databaseName = context.getSession().getDatabaseName();
+        return databaseName == null
+                ? VisibleTable.listTables(context.readCatalog(), context.getAccount())
+                : listTables(databaseName, context);
     }
 
     private static List<VisibleTable> listTables(String databaseName, StatementContext context) {

@@ -229,7 +229,7 @@ public final class StatementContext {
         return readCatalog().getTable(databaseName, table.name());
     }
 
-    private Duration getCoordinatorTimeout() {
+    Duration getCoordinatorTimeout() {
         return Comparators.min(getRemainingTime(), MAX_COORDINATOR_TIMEOUT);
     }
 }

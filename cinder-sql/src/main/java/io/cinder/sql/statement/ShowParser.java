@@ -25,6 +25,10 @@ public final class ShowParser {
         if (tokens.accept("TABLE STATUS")) {
             return new ShowStatement.TableStatus(parseDatabaseClause(tokens), RowFilter.parse(tokens));
         }
+        if (tokens.accept("DATA")) {
+            return new ShowStatement.Data(
+                    tokens.isAt("FROM") ? parseTableClause(tokens) : null, RowFilter.parse(tokens));
+        }
         if (tokens.accept("COLUMNS", "FIELDS")) {
             return new ShowStatement.Columns(full, parseTableClause(tokens), RowFilter.parse(tokens));
         }

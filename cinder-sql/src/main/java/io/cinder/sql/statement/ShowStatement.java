@@ -12,6 +12,9 @@ public sealed interface ShowStatement {
 
     record TableStatus(@Nullable String databaseName, RowFilter filter) implements ShowStatement {}
 
+    /// @param table null for the tables of the current database, or for all tables if the session has none
+    record Data(@Nullable QualifiedName table, RowFilter filter) implements ShowStatement {}
+
     /// Also `DESCRIBE`.
     record Columns(boolean full, QualifiedName table, RowFilter filter) implements ShowStatement {}
 

@@ -7,7 +7,9 @@ import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -83,6 +85,35 @@ class StatementsTest {
                 .contains(".events");
         assertThat(queryRows("SELECT MAX_BY(REGEXP_REPLACE(name, 'c', 'd'), id) FROM events"))
                 .containsExactly("d");
+    }
+
+    @Test
+    void listsRowsAndBytesOfTablesPartitionsAndTablets() {
+        String sized = cluster.createDatabase(
+                "CREATE TABLE visits (day DATE) PARTITION BY date_trunc('day', day) DISTRIBUTED BY HASH (day) BUCKETS 1");
+        cluster.getClient().pushBatch(Push.ofText(sized, "visits", "a", "2027-01-01\n2027-01-02\n2027-01-02\n"));
+        String sizeQuery = "SELECT %s FROM information_schema.tables WHERE table_schema = DATABASE()";
+        assertThat(cluster.queryRows(sized, sizeQuery.formatted("table_rows"))).containsExactly("3");
+
+        cluster.getClient().executeStatement(sized, "ALTER TABLE visits DROP PARTITION p20270101");
+        LongSupplier readSizeBytes = () -> Long.parseLong(
+                cluster.queryRows(sized, sizeQuery.formatted("data_length")).getFirst());
+        Waits.waitUntil("a heartbeat reports the size", TestCluster.TIMEOUT, () -> readSizeBytes.getAsLong() > 0);
+
+        // A merge can change the size between two statements.
+        String[] data = cluster.queryRows(sized, "SHOW DATA").getFirst().split("\\|", -1);
+        assertThat(data)
+                .containsExactly("visits", String.valueOf(3 * Long.parseLong(data[4])), "3", "2", data[4], sized)
+                .doesNotContain("0");
+        assertThat(queryRows("SHOW DATA FROM " + sized + ".visits"))
+                .singleElement()
+                .asString()
+                .startsWith("visits|");
+        assertThat(cluster.queryRows(sized, "SHOW TABLE STATUS").getFirst()).containsPattern("^visits.OLAP.2.[1-9]");
+        assertThat(cluster.queryRows(sized, "SHOW PARTITIONS FROM visits WHERE RowCount = 2 AND DataSize != 0"))
+                .hasSize(1);
+        assertThat(cluster.queryRows(sized, "SHOW TABLETS FROM visits WHERE DataSize != 0"))
+                .hasSize(1);
     }
 
     @Test

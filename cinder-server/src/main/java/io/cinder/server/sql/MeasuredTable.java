@@ -1,0 +1,68 @@
+package io.cinder.server.sql;
+
+import io.cinder.core.id.TableId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.ReadTableSizes;
+import io.cinder.protocol.node.NodeContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+/// A table with its size.
+///
+/// @param size null at feature level 1, and for a table that has just been dropped
+
+record MeasuredTable(VisibleTable table, ReadTableSizes.@Nullable TableSize size) {
+    /// Blocks for one request to the coordinator leader.
+    static List<MeasuredTable> measureTables(List<VisibleTable> tables, NodeContext node, Duration timeout) {
+        Map<TableId, ReadTableSizes.TableSize> sizes =
+                node.metadata().getCachedCatalog().featureLevel() < FeatureLevel.LEVEL_2
+                        ? Map.of()
+                        : Futures.awaitResult(Futures.callOnEventLoop(
+                                        node.environment().scheduler(),
+                                        () -> node.coordinator().call(new ReadTableSizes(), timeout)))
+                                .sizes();
+        return tables.stream()
+                .map(table ->
+                        new MeasuredTable(table, sizes.get(table.descriptor().id())))
+                .toList();
+    }
+
+    String getName() {
+        return table.getName();
+    }
+
+    String getDatabaseName() {
+        return table.databaseName();
+    }
+
+    String getComment() {
+        return table.getComment();
+    }
+
+    @Nullable
+    Long getRowCount() {
+        return size == null ? null : size.rowCount();
+    }
+
+    @Nullable
+    Long getSizeBytes() {
+        return size == null ? null : size.sizeBytes();
+    }
+
+    @Nullable
+    Long getMeanRowBytes() {
+        return size == null ? null : size.sizeBytes() / Math.max(1, size.rowCount());
+    }
+
+    @Nullable
+    Long getReplicatedBytes() {
+        return size == null ? null : size.replicatedBytes();
+    }
+
+    @Nullable
+    Long getReplicaCount() {
+        return size == null ? null : size.replicaCount();
+    }
+}
