@@ -31,6 +31,7 @@ import io.cinder.server.push.StarRocksTransactionRoutes;
 import io.cinder.server.push.TransactionGateway;
 import io.cinder.server.routine.RoutineLoadExecutor;
 import io.cinder.server.security.PropertyCipher;
+import io.cinder.server.sql.ClusterSessions;
 import io.cinder.server.sql.CoordinatorExecutor;
 import io.cinder.server.sql.DdlExecutor;
 import io.cinder.server.sql.IgnoredHints;
@@ -39,6 +40,7 @@ import io.cinder.server.sql.NodeExecutor;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.SessionExecutor;
 import io.cinder.server.sql.ShowExecutor;
+import io.cinder.server.sql.SlowQueryLog;
 import io.cinder.server.sql.SqlRoutes;
 import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
@@ -157,13 +159,15 @@ public final class NodeServer {
     }
 
     private StatementService createStatementService() {
-        var statements =
-                new StatementService(node, process.authenticator, process.clientMemory.tokens(), process.registry);
+        var slowQueries = new SlowQueryLog(Duration.ofMillis(options.slowQueryMillis));
+        var statements = new StatementService(
+                node, process.authenticator, process.clientMemory.tokens(), slowQueries, process.registry);
+        ClusterSessions sessions = process.createOnEventLoop(
+                () -> new ClusterSessions(node, statements.getSessions(), slowQueries, engine::listScanUsage));
         statements.registerFamily(CoordinatorStatement::parseStatement, new CoordinatorExecutor());
         var queries = new QueryExecutor(engine);
         statements.registerFamily(QueryStatement::parseStatement, queries);
-        statements.registerFamily(
-                SessionParser::parseStatement, new SessionExecutor(statements.getSessions(), queries));
+        statements.registerFamily(SessionParser::parseStatement, new SessionExecutor(sessions, queries));
         statements.registerFamily(
                 FileLoadParser::parseStatement, new FileLoadExecutor(loader.transactions(), fileSources, cipher));
 

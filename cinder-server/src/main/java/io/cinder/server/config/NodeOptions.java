@@ -45,6 +45,12 @@ public final class NodeOptions extends ServerOptions {
     public int drainTimeoutSeconds = 20;
 
     @Option(
+            names = "--slow-query-millis",
+            paramLabel = "MILLISECONDS",
+            description = "Log the statements that take this long. Default: ${DEFAULT-VALUE}.")
+    public int slowQueryMillis = 1_000;
+
+    @Option(
             names = "--warm-up",
             arity = "1",
             paramLabel = "BOOLEAN",

@@ -114,6 +114,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
                 .load();
         context.callCoordinator(new SubmitFileLoad(UUID.randomUUID(), begin, spec, plan.files(), plan.fingerprint()));
+        context.getSession().recordWrite();
         return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
     }
 

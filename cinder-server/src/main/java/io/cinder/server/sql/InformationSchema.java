@@ -12,6 +12,7 @@ import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QuerySession;
 import io.cinder.server.security.Authenticator;
+import io.cinder.sql.planner.Keywords;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -26,7 +27,7 @@ public final class InformationSchema {
     static final String TABLE_TYPE = "BASE TABLE";
     static final String SORT_KEY_INDEX_NAME = "SORT_KEY";
 
-    private static final String CATALOG = "def";
+    static final String CATALOG = "def";
     static final String CHARACTER_SET = "utf8mb4";
 
     private final QueryEngine engine;
@@ -50,6 +51,12 @@ public final class InformationSchema {
                                 .stream()));
         registerColumnTable("COLUMNS", defineColumns(), VisibleTable::listColumns);
         registerColumnTable("STATISTICS", defineStatistics(), VisibleTable::listSortColumns);
+        registerTable(
+                "KEYWORDS",
+                new ResultTable<String>().addText("WORD", word -> word).addNumber("RESERVED", _ -> 1),
+                (_, _) -> Keywords.listReservedWords());
+        registerTable("TABLE_PRIVILEGES", TablePrivilege.LISTING, TablePrivilege::listPrivileges);
+
         // JDBC metadata calls read these tables, which describe kinds of objects that Cinder does not have.
         registerEmptyTable(
                 "KEY_COLUMN_USAGE",
@@ -57,6 +64,9 @@ public final class InformationSchema {
                         + "COLUMN_NAME REFERENCED_TABLE_SCHEMA REFERENCED_TABLE_NAME REFERENCED_COLUMN_NAME",
                 "ORDINAL_POSITION",
                 "POSITION_IN_UNIQUE_CONSTRAINT");
+        registerEmptyTable(
+                "COLUMN_PRIVILEGES",
+                "GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME PRIVILEGE_TYPE IS_GRANTABLE");
         registerEmptyTable(
                 "TABLE_CONSTRAINTS",
                 "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_SCHEMA TABLE_NAME CONSTRAINT_TYPE");

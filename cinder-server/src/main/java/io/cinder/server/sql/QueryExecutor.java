@@ -40,6 +40,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     private QueryResult openResult(QueryStatement statement, StatementContext context, boolean storesResult) {
         QueryResult result = startQuery(statement.sql(), context, storesResult);
         context.addCleanupAction(result::close);
+        context.setLastQuery(result);
         return result;
     }
 

@@ -80,6 +80,12 @@ public final class Session {
         return Duration.ofNanos(System.nanoTime() - stateStartNanos);
     }
 
+    SessionStatus getStatus() {
+        StatementContext statement = runningStatement;
+        return SessionStatus.of(
+                this, statement == null ? null : StatementExcerpts.formatRunningStatement(statement.getSql()));
+    }
+
     void cancelStatement(String reason) {
         findRunningStatement()
                 .ifPresent(statement -> statement.cancel(

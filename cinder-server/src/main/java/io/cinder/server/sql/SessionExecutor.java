@@ -1,18 +1,13 @@
 package io.cinder.server.sql;
 
-import com.google.common.base.Ascii;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
-import io.cinder.protocol.user.UserAccount;
 import io.cinder.sql.statement.RowFilter;
 import io.cinder.sql.statement.SessionStatement;
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Runs `USE`, `SET`, `KILL`, transaction control, and the `SHOW` statements about sessions.
@@ -20,16 +15,10 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
     /// MySQL's `ER_UNKNOWN_ERROR`.
     private static final int WARNING_CODE = 1105;
 
-    /// As in MySQL, without `FULL`.
-    private static final int MAX_LISTED_CHARACTERS = 100;
-
-    private static final Pattern CREDENTIAL_KEYWORD =
-            Pattern.compile("(?i)identified|password|secret|jaas|token|[._]key\\b");
-
-    private final SessionRegistry sessions;
+    private final ClusterSessions sessions;
     private final QueryExecutor queryExecutor;
 
-    public SessionExecutor(SessionRegistry sessions, QueryExecutor queryExecutor) {
+    public SessionExecutor(ClusterSessions sessions, QueryExecutor queryExecutor) {
         this.sessions = sessions;
         this.queryExecutor = queryExecutor;
     }
@@ -45,7 +34,10 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                 return showWarnings(context, filter);
             }
             case SessionStatement.ShowProcessList show -> {
-                return showProcessList(show, context.getAccount());
+                return sessions.showProcessList(show, context);
+            }
+            case SessionStatement.ShowSlowQueries(RowFilter filter) -> {
+                return sessions.showSlowQueries(filter, context);
             }
             case SessionStatement.Use(String name) ->
                 session.setDatabaseName(
@@ -53,7 +45,7 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                                 ? InformationSchema.NAME
                                 : context.readDatabase(name).name());
             case SessionStatement.SetVariables(var assignments) -> setVariables(assignments, context);
-            case SessionStatement.Kill kill -> killSession(kill, context.getAccount());
+            case SessionStatement.Kill kill -> sessions.killSession(kill, context);
             case SessionStatement.Begin _ -> session.beginTransaction();
             case SessionStatement.Commit _ -> session.endTransaction();
             case SessionStatement.Rollback _ -> rollBackTransaction(session);
@@ -115,44 +107,6 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
                 .addNumber("Code", _ -> WARNING_CODE)
                 .addText("Message", message -> message)
                 .createResult(context.getWarnings(), filter);
-    }
-
-    private StatementResult showProcessList(SessionStatement.ShowProcessList show, UserAccount account) {
-        int maxLength = show.full() ? Integer.MAX_VALUE : MAX_LISTED_CHARACTERS;
-        return new ResultTable<Session>()
-                .addNumber("Id", Session::getId)
-                .addText("User", session -> session.getLoginAccount().name())
-                .addText("Host", Session::getClientAddress)
-                .addText("db", Session::getDatabaseName)
-                .addText("Command", session -> session.findRunningStatement().isPresent() ? "Query" : "Sleep")
-                .addNumber("Time", session -> session.getStateDuration().toSeconds())
-                .addNulls(DataType.STRING, "State")
-                .addText(
-                        "Info",
-                        session -> session.findRunningStatement()
-                                .map(running -> formatListedSql(running.getSql(), maxLength))
-                                .orElse(null))
-                .createResult(sessions.listVisibleSessions(account), show.filter());
-    }
-
-    /// Cuts a statement before anything that may be a credential.
-    private static String formatListedSql(String sql, int maxLength) {
-        Matcher keyword = CREDENTIAL_KEYWORD.matcher(sql);
-        return Ascii.truncate(keyword.find() ? sql.substring(0, keyword.end()) + "..." : sql, maxLength, "...");
-    }
-
-    private void killSession(SessionStatement.Kill kill, UserAccount account) {
-        Session target = sessions.listVisibleSessions(account).stream()
-                .filter(session -> session.getId() == kill.sessionId())
-                .findFirst()
-                .orElseThrow(() -> new CinderException(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "Unknown session ID %d: SHOW PROCESSLIST lists the sessions of this node"
-                                .formatted(kill.sessionId())));
-        target.cancelStatement("KILL by user " + account.name());
-        if (!kill.queryOnly()) {
-            target.disconnectClient();
-        }
     }
 
     private static void rollBackTransaction(Session session) {

@@ -1,10 +1,9 @@
 package io.cinder.server.sql;
 
-import io.cinder.protocol.user.Grant;
-import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /// The open sessions of a node. Thread-safe.
 public final class SessionRegistry {
     private final Map<Integer, Session> sessions = new ConcurrentSkipListMap<>();
-    /// Starts at random, so that a `KILL` which a load balancer sends to another node hits no unrelated session.
+    /// Starts at random, so that the open sessions of different nodes have different IDs.
     private final AtomicInteger lastSessionId = new AtomicInteger(new Random().nextInt(Integer.MAX_VALUE));
 
     public int allocateSessionId() {
@@ -30,12 +29,11 @@ public final class SessionRegistry {
         sessions.remove(session.getId(), session);
     }
 
-    /// Returns all sessions for a cluster administrator, and a user's own sessions otherwise.
-    List<Session> listVisibleSessions(UserAccount account) {
-        boolean administrator = account.hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL);
-        return sessions.values().stream()
-                .filter(session ->
-                        administrator || session.getLoginAccount().name().equals(account.name()))
-                .toList();
+    Collection<Session> listSessions() {
+        return sessions.values();
+    }
+
+    Optional<Session> findSession(int sessionId) {
+        return Optional.ofNullable(sessions.get(sessionId));
     }
 }

@@ -15,6 +15,8 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.user.UserAccount;
+import io.cinder.query.QueryResult;
+import io.cinder.query.QueryUsage;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.QualifiedName;
 import java.time.Duration;
@@ -48,6 +50,7 @@ public final class StatementContext {
     private UserAccount account;
     private boolean columnsOnly;
     private boolean changeRequested;
+    private volatile @Nullable QueryResult lastQuery;
 
     StatementContext(NodeContext node, Session session, String sql) {
         this.node = node;
@@ -91,6 +94,16 @@ public final class StatementContext {
 
     String getSql() {
         return sql;
+    }
+
+    void setLastQuery(QueryResult query) {
+        lastQuery = query;
+    }
+
+    /// Any thread may call this.
+    QueryUsage getUsage() {
+        QueryResult query = lastQuery;
+        return query == null ? QueryUsage.NONE : query.getUsage();
     }
 
     public Duration getRemainingTime() {

@@ -34,6 +34,7 @@ public final class StatementService {
     private final TokenBudget tokenBudget;
     private final NodeContext node;
     private final Authenticator authenticator;
+    private final SlowQueryLog slowQueries;
     private final SessionRegistry sessions = new SessionRegistry();
     private final List<Family<?>> families = new CopyOnWriteArrayList<>();
     private final Counter statementCounter;
@@ -56,7 +57,12 @@ public final class StatementService {
     }
 
     public StatementService(
-            NodeContext node, Authenticator authenticator, TokenBudget tokenBudget, PrometheusRegistry registry) {
+            NodeContext node,
+            Authenticator authenticator,
+            TokenBudget tokenBudget,
+            SlowQueryLog slowQueries,
+            PrometheusRegistry registry) {
+        this.slowQueries = slowQueries;
         this.tokenBudget = tokenBudget;
         this.node = node;
         this.authenticator = authenticator;
@@ -97,28 +103,37 @@ public final class StatementService {
         Session session = context.getSession();
         String sql = context.getSql();
         session.setRunningStatement(context);
+        TokenCursor tokens = null;
+        // Remains if the result cannot be sent.
+        String outcome = "DISCONNECTED";
         try {
             context.addCleanupAction(tokenBudget.reserveTokens(sql, context::checkNotCancelled)::close);
             context.refreshAccount(authenticator);
-            StatementResult result = dispatchStatement(new TokenCursor(sql), context);
+            tokens = new TokenCursor(sql);
+            StatementResult result = dispatchStatement(tokens, context);
             session.setWarnings(context.getWarnings());
             if (result instanceof StatementResult.Done done && done.affectedRowCount() > 0) {
                 session.recordWrite();
             }
             writer.writeResult(result);
-            statementCounter.labelValues("OK").inc();
+            outcome = "OK";
+            statementCounter.labelValues(outcome).inc();
         } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
             CinderException error = CinderException.from(failure);
             session.setWarnings(List.of());
             if (context.mayHaveCommitted(error)) {
                 session.recordWrite();
             }
-            statementCounter.labelValues(error.getCode().name()).inc();
+            outcome = error.getCode().name();
+            statementCounter.labelValues(outcome).inc();
             if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOG.error("A statement of sessionId={} failed", session.getId(), failure);
             }
             throw error;
         } finally {
+            if (tokens != null) {
+                slowQueries.recordStatement(session, tokens, outcome);
+            }
             session.setRunningStatement(null);
             context.runCleanupActions();
         }

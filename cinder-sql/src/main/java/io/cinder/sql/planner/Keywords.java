@@ -2,12 +2,13 @@ package io.cinder.sql.planner;
 
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.TokenCursor;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
 /// The words that cannot be unquoted names in a query. Common names such as `value` and `time` are not among them.
-final class Keywords {
+public final class Keywords {
     private static final Set<String> RESERVED = Set.of(
             ("ALL AND AS ASC BETWEEN BY CASE CROSS DESC DISTINCT DIV ELSE END ESCAPE EXCEPT EXISTS FALSE FOLLOWING "
                             + "FROM GROUP HAVING IN INNER INTERSECT INTERVAL IS JOIN LATERAL LIKE LIMIT NATURAL NOT NULL ON OR "
@@ -16,6 +17,10 @@ final class Keywords {
                     .split(" "));
 
     private Keywords() {}
+
+    public static List<String> listReservedWords() {
+        return RESERVED.stream().sorted().toList();
+    }
 
     /// Returns whether the next token is the name of a column, a table, an alias or a function.
     static boolean isAtName(TokenCursor tokens) {

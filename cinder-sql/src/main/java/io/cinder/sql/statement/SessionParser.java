@@ -39,6 +39,9 @@ public final class SessionParser {
         if (tokens.accept("WARNINGS")) {
             return Optional.of(new SessionStatement.ShowWarnings(RowFilter.parse(tokens)));
         }
+        if (tokens.accept("SLOW QUERIES")) {
+            return Optional.of(new SessionStatement.ShowSlowQueries(RowFilter.parse(tokens)));
+        }
         boolean full = tokens.accept("FULL");
         return tokens.accept("PROCESSLIST")
                 ? Optional.of(new SessionStatement.ShowProcessList(full, RowFilter.parse(tokens)))

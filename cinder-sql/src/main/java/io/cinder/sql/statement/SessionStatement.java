@@ -18,6 +18,8 @@ public sealed interface SessionStatement {
 
     record ShowProcessList(boolean full, RowFilter filter) implements SessionStatement {}
 
+    record ShowSlowQueries(RowFilter filter) implements SessionStatement {}
+
     /// @param queryOnly cancel the running statement, but keep the connection
     record Kill(boolean queryOnly, int sessionId) implements SessionStatement {}
 

@@ -137,6 +137,11 @@ class MysqlClientsTest {
                     .isEmpty();
             assertThat(readRows(metadata.getImportedKeys(database, null, "samples")))
                     .isEmpty();
+            assertThat(metadata.getSQLKeywords()).contains("LIMIT");
+            assertThat(readRows(metadata.getTablePrivileges(database, null, "samples"), "PRIVILEGE"))
+                    .containsExactly("ADMIN", "LOAD", "SELECT");
+            assertThat(readRows(metadata.getColumnPrivileges(database, null, "samples", "%")))
+                    .isEmpty();
             assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
         }
     }
