@@ -1,5 +1,8 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.backup.BackupCommands;
+import io.cinder.coordinator.backup.BackupJobs;
+import io.cinder.coordinator.backup.RestoreCommands;
 import io.cinder.coordinator.balance.MembershipCommands;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
@@ -63,6 +66,7 @@ record ClusterState(
         TwoPhaseConflicts conflicts,
         TabletRemover tabletRemover,
         FileLoadJobs fileLoads,
+        BackupCommands backups,
         VersionHistory versionHistory) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
@@ -112,6 +116,19 @@ record ClusterState(
         new SchemaChanges(catalog, nodes, feed, removals).registerHandlers(handlers);
         var routineLoads = new RoutineLoadJobs(store, catalog);
         routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
+        var backupJobs = new BackupJobs(store, handlers, catalog, tablets);
+        var backups = new BackupCommands(
+                store,
+                catalog,
+                tablets,
+                processor.getLeaderHistory(),
+                labels.getBackups(),
+                removals,
+                routineLoads,
+                backupJobs);
+        backups.registerHandlers(handlers);
+        new RestoreCommands(store, catalog, tablets, allocator, labels.getBackups(), routineLoads, backupJobs)
+                .registerHandlers(handlers, committer);
         new RemovalCommands(store, catalog, labels, transactions, history, removals).registerHandlers(handlers);
         new PurgeCommands(store, catalog, tablets, transactions, removals).registerHandlers(handlers);
         new EarlierSnapshotReader(catalog, versionHistory, removals).registerHandlers(handlers);
@@ -137,6 +154,7 @@ record ClusterState(
                 conflicts,
                 tabletRemover,
                 fileLoads,
+                backups,
                 versionHistory);
     }
 }

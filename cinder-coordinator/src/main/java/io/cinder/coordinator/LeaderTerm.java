@@ -86,6 +86,7 @@ final class LeaderTerm {
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
+        state.backups().registerDrivers(fileLoadScheduler);
         this.routineTasks = new TaskAssigner(state.routineLoads(), state.nodes(), batcher.getLogTimeMillis());
     }
 

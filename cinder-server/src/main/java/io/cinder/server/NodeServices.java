@@ -3,6 +3,7 @@ package io.cinder.server;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.Loader;
+import io.cinder.load.backup.BackupTasks;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileTaskRunner;
 import io.cinder.load.push.PushService;
@@ -43,7 +44,14 @@ public record NodeServices(
         Futures.addCallback(termination, context.environment().scheduler(), onTermination, onTermination);
         return storage.start().thenApply(_ -> {
             NodeProber.start(context);
-            var _ = new FileTaskRunner(context, config.fileTasks(), fileSources, storage.getPieceMerger(), registry);
+            var backups = new BackupTasks(
+                    context,
+                    fileSources,
+                    storage.getReplicaReader(),
+                    engine.getRemovedRowFinder(),
+                    loader.transactions());
+            var _ = new FileTaskRunner(
+                    context, config.fileTasks(), fileSources, storage.getPieceMerger(), backups, registry);
             new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
             return new NodeServices(context, storage, loader, pushes, engine);
         });

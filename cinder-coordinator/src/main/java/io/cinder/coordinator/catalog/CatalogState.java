@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /// The databases and tables. Confined to the event loop.
 public final class CatalogState {
+    /// No database has this ID.
+    public static final DatabaseId STAGING_DATABASE_ID = new DatabaseId(0);
+
     private final StateStore store;
     private final StoredMap<DatabaseDescriptor> storedDatabases;
     private final StoredMap<TableState.Stored> storedTables;
@@ -60,7 +63,10 @@ public final class CatalogState {
             cachedCatalog = new Catalog(
                     version.getValue(),
                     List.copyOf(databases.values()),
-                    streamTables().map(TableState::getDescriptor).toList(),
+                    streamTables()
+                            .filter(table -> !table.isStaged())
+                            .map(TableState::getDescriptor)
+                            .toList(),
                     store.getFeatureLevel());
         }
         return cachedCatalog;
@@ -105,12 +111,24 @@ public final class CatalogState {
 
     public TableState addTable(DatabaseId databaseId, TableDefinition definition) {
         var descriptor = new TableDescriptor(new TableId(objectIds.allocateId()), databaseId, definition);
-        EntryStamp creation = store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? store.getStamp() : null;
-        var table = new TableState(new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0, creation, 0));
+        var table = new TableState(describeNewTable(descriptor));
         tables.put(table.getId(), table);
         updateTable(table, table.getStored());
         advanceVersion();
         return table;
+    }
+
+    /// Moves a staged table to a database. Its history starts now.
+    public void activateStagedTable(TableState table, DatabaseId databaseId) {
+        var descriptor = new TableDescriptor(
+                table.getId(), databaseId, table.getDescriptor().definition());
+        updateTable(table, describeNewTable(descriptor));
+        advanceVersion();
+    }
+
+    private TableState.Stored describeNewTable(TableDescriptor descriptor) {
+        EntryStamp creation = store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? store.getStamp() : null;
+        return new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0, creation, 0);
     }
 
     public void replaceDefinition(TableState table, TableDefinition definition) {

@@ -41,7 +41,9 @@ public final class ClusterSnapshotReader {
     private ReadSnapshot.Response readSnapshot(ReadSnapshot request) {
         var deltas = new ArrayList<ReadSnapshot.TableDelta>();
         for (ReadSnapshot.KnownTable known : request.tables()) {
-            catalog.findTable(known.tableId()).ifPresent(table -> deltas.add(createDelta(table, known.logIndex())));
+            catalog.findTable(known.tableId())
+                    .filter(table -> !table.isStaged())
+                    .ifPresent(table -> deltas.add(createDelta(table, known.logIndex())));
         }
         Catalog current = catalog.getCatalog();
         return new ReadSnapshot.Response(

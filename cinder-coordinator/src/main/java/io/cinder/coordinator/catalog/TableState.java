@@ -69,6 +69,11 @@ public final class TableState {
         return stored.descriptor();
     }
 
+    /// Returns whether a restore is filling the table, which is in no database and so has no name yet.
+    public boolean isStaged() {
+        return getDescriptor().databaseId().equals(CatalogState.STAGING_DATABASE_ID);
+    }
+
     public long getLayoutVersion() {
         return stored.layoutVersion();
     }

@@ -3,6 +3,7 @@ package io.cinder.coordinator.catalog;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.protocol.transaction.TabletManifest;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -36,10 +37,11 @@ public final class TabletVersions {
     }
 
     /// Gives `tablet` its next version. The caller stores it in a binding record, in the same command.
-    public long assignNextVersion(TabletState tablet, long rowCount) {
+    public long assignNextVersion(TabletState tablet, TabletManifest part) {
         PartitionState partition = tablet.getPartition();
-        partition.addRows(rowCount);
-        partition.raiseTabletVersion(tablet.getIndex(), tablet.getVersion() + 1, store.getLogIndex());
+        partition.addRows(part.rowCount());
+        long version = Math.max(tablet.getVersion() + 1, part.restoredVersion());
+        partition.raiseTabletVersion(tablet.getIndex(), version, store.getLogIndex());
         partition.getTable().markChanged(partition);
         changedPartitions.add(partition);
         return tablet.getVersion();

@@ -111,6 +111,14 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         return List.copyOf(removals);
     }
 
+    public TransactionSet getRevertsAfter(TableId tableId, long logIndex) {
+        return TransactionSet.unionOf(removalsByTable.get(tableId).reversed().stream()
+                .takeWhile(stored -> stored.logIndex() > logIndex)
+                .filter(stored -> stored.removal().predicate() == null)
+                .map(stored -> stored.removal().transactions())
+                .toList());
+    }
+
     /// Returns the log index of the table's last removal up to `logIndex`, or 0.
     public long getLastRemovalIndex(TableId tableId, long logIndex) {
         return removalsByTable.get(tableId).stream()

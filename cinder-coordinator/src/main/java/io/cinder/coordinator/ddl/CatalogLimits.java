@@ -8,7 +8,7 @@ import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TableDefinition;
 
 /// The limits of the catalog. They are constants, because every coordinator must refuse the same commands.
-final class CatalogLimits {
+public final class CatalogLimits {
     /// Every node caches the whole catalog, and reads it again after each change.
     private static final int MAX_OBJECT_COUNT = 10_000;
 
@@ -18,12 +18,12 @@ final class CatalogLimits {
 
     private CatalogLimits() {}
 
-    static void checkNewDatabase(Catalog catalog, String name) {
+    public static void checkNewDatabase(Catalog catalog, String name) {
         checkRange("The length of a database name", name.length(), MAX_NAME_LENGTH);
         checkObjectCount(catalog);
     }
 
-    static void checkNewTable(Catalog catalog, TableDefinition definition) {
+    public static void checkNewTable(Catalog catalog, TableDefinition definition) {
         checkRange("The length of a table name", definition.name().length(), MAX_NAME_LENGTH);
         checkRange("BUCKETS", definition.schema().bucketCount(), Stripes.MAX_TABLET_COUNT);
         checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);

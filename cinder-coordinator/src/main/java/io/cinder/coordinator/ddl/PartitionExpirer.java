@@ -59,11 +59,10 @@ public final class PartitionExpirer implements LeaderTask {
         }
         nextCheckMillis = logTimeMillis + CHECK_INTERVAL_MILLIS;
         return catalog.streamTables()
-                .flatMap(
-                        table -> PartitionTtl.findIn(table.getDescriptor().definition())
-                                .filter(_ -> !hasFileLoad.test(table.getId()))
-                                .stream()
-                                .flatMap(ttl -> findExpiredPartitions(table, ttl)))
+                .flatMap(table -> PartitionTtl.findIn(table.getDescriptor().definition())
+                        .filter(_ -> !table.isStaged() && !hasFileLoad.test(table.getId()))
+                        .stream()
+                        .flatMap(ttl -> findExpiredPartitions(table, ttl)))
                 .filter(partition ->
                         conflicts.findPreparedConflict(List.of(partition)).isEmpty())
                 .limit(MAX_DROPS_PER_PASS)

@@ -26,8 +26,10 @@ import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.protocol.transaction.CommittedLoad;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Applies `REVERT LOAD` and `DELETE`. Confined to the event loop.
@@ -61,9 +63,7 @@ public record RemovalCommands(
         added.forEach(removals::checkCapacity);
         added.forEach(removals::addRemoval);
         for (RevertLoads.Load load : command.loads()) {
-            DatabaseId databaseId =
-                    catalog.getTable(load.tableId()).getDescriptor().databaseId();
-            labels.markReverted(databaseId, load.label(), load.transactionId());
+            labels.markReverted(catalog.getTable(load.tableId()), load.label(), load.transactionId());
         }
     }
 
@@ -110,6 +110,12 @@ public record RemovalCommands(
                         table.findCreation().map(EntryStamp::logTimeMillis).orElse(0L) <= expiryLogTime);
         // Log time stands still without a leader, so this time is never too early.
         long ageMillis = store.getLogTimeMillis() - expiryLogTime;
-        return hasOlderTable ? Instant.ofEpochMilli(store.getStamp().epochMillis() - ageMillis) : null;
+        // A backup has no label texts.
+        return Stream.concat(
+                        labels.getBackups().streamSnapshotTimes(databaseId),
+                        Stream.of(Instant.ofEpochMilli(store.getStamp().epochMillis() - ageMillis))
+                                .filter(_ -> hasOlderTable))
+                .max(Comparator.naturalOrder())
+                .orElse(null);
     }
 }

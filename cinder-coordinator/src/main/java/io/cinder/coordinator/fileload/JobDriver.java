@@ -89,7 +89,7 @@ public abstract class JobDriver {
     }
 
     protected final void abortJob(String reason) {
-        if (isActive()) {
+        if (isActive() && !logsDecision) {
             logDecision(createAbortCommand(reason));
         }
     }

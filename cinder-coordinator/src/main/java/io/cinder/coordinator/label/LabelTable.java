@@ -40,7 +40,7 @@ public final class LabelTable {
     static final int KEY_BYTES = 16;
 
     /// Below the removal count of every table, so the load's data counts as removed.
-    private static final long REVERTED_REMOVAL_COUNT = -1;
+    static final long REVERTED_REMOVAL_COUNT = -1;
 
     /// @param removalCount the table's removal count at the commit
     /// @param earlierCommits those of other tables, newest first; their own lists are empty
@@ -79,12 +79,14 @@ public final class LabelTable {
     private final StateStore store;
     private final CatalogState catalog;
     private final StoredMap<CompactRecord> records;
+    private final LabelBackups backups;
     private final List<Consumer<TransactionId>> deleteListeners = new ArrayList<>();
 
     public LabelTable(StateStore store, HandlerRegistry handlers, CatalogState catalog) {
         this.store = store;
         this.catalog = catalog;
         this.records = store.openMap(RecordType.LABEL, CompactRecord.class);
+        this.backups = new LabelBackups(store, catalog, this);
         handlers.addInternalCommand(DeleteLabels.class, this::deleteLabels);
     }
 
@@ -96,16 +98,20 @@ public final class LabelTable {
     /// Returns the commit of `preferredTableId`, or else the newest one of a table that is not dropped.
     public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label, @Nullable TableId preferredTableId) {
         CommittedLoad load = null;
-        for (CompactRecord commit : readCommits(computeKey(databaseId, label))) {
-            TableState table = catalog.findTable(commit.tableId()).orElse(null);
-            if (table != null && (load == null || commit.tableId().equals(preferredTableId))) {
-                load = new CommittedLoad(
-                        commit.transactionId(),
-                        commit.tableId(),
-                        commit.fingerprint(),
-                        commit.commitIndex(),
-                        commit.rowCount(),
-                        table.getRemovalCount() > commit.removalCount());
+        for (DatabaseId keyId : backups.getKeyDatabaseIds(databaseId)) {
+            for (CompactRecord commit : readCommits(computeKey(keyId, label))) {
+                TableState table = catalog.findTable(commit.tableId()).orElse(null);
+                if (table != null
+                        && table.getDescriptor().databaseId().equals(databaseId)
+                        && (load == null || commit.tableId().equals(preferredTableId))) {
+                    load = new CommittedLoad(
+                            commit.transactionId(),
+                            commit.tableId(),
+                            commit.fingerprint(),
+                            commit.commitIndex(),
+                            commit.rowCount(),
+                            table.getRemovalCount() > commit.removalCount());
+                }
             }
         }
         return Optional.ofNullable(load);
@@ -150,15 +156,20 @@ public final class LabelTable {
     }
 
     /// Tells later duplicates of this commit that its rows are removed.
-    public void markReverted(DatabaseId databaseId, Label label, TransactionId transactionId) {
-        byte[] key = computeKey(databaseId, label);
-        writeCommits(
-                key,
-                readCommits(key).stream()
-                        .map(commit -> commit.transactionId().equals(transactionId)
-                                ? commit.withRemovalCount(REVERTED_REMOVAL_COUNT)
-                                : commit)
-                        .toList());
+    public void markReverted(TableState table, Label label, TransactionId transactionId) {
+        for (DatabaseId keyId : backups.getKeyDatabaseIds(table.getDescriptor().databaseId())) {
+            byte[] key = computeKey(keyId, label);
+            var commits = new ArrayList<>(readCommits(key));
+            commits.replaceAll(commit -> commit.transactionId().equals(transactionId)
+                            && commit.tableId().equals(table.getId())
+                    ? commit.withRemovalCount(REVERTED_REMOVAL_COUNT)
+                    : commit);
+            writeCommits(key, commits);
+        }
+    }
+
+    public LabelBackups getBackups() {
+        return backups;
     }
 
     StoredMap<CompactRecord> getRecords() {
@@ -189,11 +200,11 @@ public final class LabelTable {
         }
     }
 
-    private List<CompactRecord> readCommits(byte[] key) {
+    List<CompactRecord> readCommits(byte[] key) {
         return records.findValue(key).map(CompactRecord::listCommits).orElse(List.of());
     }
 
-    private void writeCommits(byte[] key, List<CompactRecord> commits) {
+    void writeCommits(byte[] key, List<CompactRecord> commits) {
         if (commits.isEmpty()) {
             records.deleteValue(key);
         } else {

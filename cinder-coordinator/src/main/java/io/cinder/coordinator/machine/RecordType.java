@@ -33,7 +33,12 @@ public enum RecordType {
     ROUTINE_LOAD_TOTALS(61, KeyValueStore.Keyspace.STATE),
     TOPIC_OFFSETS(62, KeyValueStore.Keyspace.STATE),
     SKIPPED_RECORD(63, KeyValueStore.Keyspace.STATE),
-    USER(70, KeyValueStore.Keyspace.STATE);
+    USER(70, KeyValueStore.Keyspace.STATE),
+    REPOSITORY(90, KeyValueStore.Keyspace.STATE),
+    BACKUP_JOB(91, KeyValueStore.Keyspace.STATE),
+    BACKUP_TASK_RESULT(92, KeyValueStore.Keyspace.STATE),
+    BACKUP_JOB_STATUS(93, KeyValueStore.Keyspace.STATE),
+    RESTORED_LABELS(94, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

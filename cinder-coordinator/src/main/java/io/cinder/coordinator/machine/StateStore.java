@@ -9,6 +9,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.FeatureLevel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,6 +37,7 @@ public final class StateStore {
     private final NavigableMap<byte[], KeyValueStore.Mutation> pendingMutations =
             new TreeMap<>(Arrays::compareUnsigned);
 
+    private final List<Runnable> entryEndActions = new ArrayList<>();
     private @Nullable Header header;
     private boolean applying;
     private long writeCount;
@@ -105,6 +107,11 @@ public final class StateStore {
         header = new Header(current.cluster(), featureLevel, current.stamp());
     }
 
+    /// Runs `action` after the last command of the current entry, when the state is the snapshot of its log index.
+    public void runAtEntryEnd(Runnable action) {
+        entryEndActions.add(action);
+    }
+
     long getWriteCount() {
         return writeCount;
     }
@@ -125,6 +132,8 @@ public final class StateStore {
     }
 
     void finishEntry() {
+        entryEndActions.forEach(Runnable::run);
+        entryEndActions.clear();
         headers.putValue(HEADER_KEY, requireNonNull(header));
         store.writeBatch(List.copyOf(pendingMutations.values()));
         pendingMutations.clear();

@@ -77,7 +77,7 @@ public final class BindingRecords {
         var touchedTablets = new ArrayList<TabletState>(manifests.size());
         for (TabletManifest manifest : manifests) {
             TabletState tablet = tablets.findTablet(manifest.tabletId()).orElseThrow();
-            bindings.add(new VersionBinding(manifest, versions.assignNextVersion(tablet, manifest.rowCount())));
+            bindings.add(new VersionBinding(manifest, versions.assignNextVersion(tablet, manifest)));
             placements.add(tablet.getPlacement());
             touchedTablets.add(tablet);
         }

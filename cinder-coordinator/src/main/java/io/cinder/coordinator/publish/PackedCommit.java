@@ -18,8 +18,8 @@ import java.util.List;
 ///
 /// The feed retains it for many garbage collections. So it is two arrays instead of five objects per replica.
 final class PackedCommit {
-    /// The tablet ID, segment count, row count and version.
-    private static final int FIELD_COUNT = 4;
+    /// The components of the manifest, and the version.
+    private static final int FIELD_COUNT = 5;
 
     private final TransactionId transactionId;
     private final long[] bindingFields;
@@ -37,6 +37,7 @@ final class PackedCommit {
             fields.put(manifest.tabletId().value())
                     .put(manifest.segmentCount())
                     .put(manifest.rowCount())
+                    .put(manifest.restoredVersion())
                     .put(bindings.get(index).version());
             for (TabletPlacement.Holder holder : placements.get(index).getHolders()) {
                 unsortedReplicas.add(packReplica(holder.nodeId().value(), index));
@@ -80,7 +81,8 @@ final class PackedCommit {
     private VersionBinding unpackBinding(int bindingIndex) {
         var fields = LongBuffer.wrap(bindingFields, FIELD_COUNT * bindingIndex, FIELD_COUNT);
         return new VersionBinding(
-                new TabletManifest(new TabletId(fields.get()), (int) fields.get(), fields.get()), fields.get());
+                new TabletManifest(new TabletId(fields.get()), (int) fields.get(), fields.get(), fields.get()),
+                fields.get());
     }
 
     private static long packReplica(int nodeId, int bindingIndex) {

@@ -73,6 +73,14 @@ public final class PartitionAllocator {
         return addPartition(table, key, /* staged= */ false);
     }
 
+    /// Like [#createPartition], with `stripeCount` stripes.
+    public void createStripedPartition(TableState table, long key, int stripeCount) {
+        PartitionState partition = createPartition(table, key);
+        for (int count = 1; count < stripeCount; count++) {
+            assignReplicas(table, tablets.addStripe(partition, createPlacer().placeNextStripe(partition)));
+        }
+    }
+
     /// Like [#createPartition], but see [PartitionState#isStaged].
     public PartitionState createStagedPartition(TableState table, long key) {
         return addPartition(table, key, /* staged= */ true);

@@ -3,7 +3,6 @@ package io.cinder.coordinator.routine;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
-import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -28,15 +27,11 @@ import java.util.TreeMap;
 
 /// The commands that create and change routine loads. Confined to the event loop.
 final class JobCommands {
-    /// Each job costs threads and broker connections on up to `maxTaskCount` nodes.
-    private static final int MAX_ACTIVE_JOB_COUNT = 100;
-
     private final StateStore store;
     private final CatalogState catalog;
     private final RoutineLoadJobs jobs;
     private final OffsetStore offsets;
     private final JobAuthorizer authorizer;
-    private final StoredCounter jobIds;
 
     JobCommands(
             StateStore store,
@@ -49,7 +44,6 @@ final class JobCommands {
         this.jobs = jobs;
         this.offsets = offsets;
         this.authorizer = authorizer;
-        jobIds = store.openCounter("routineLoadId");
     }
 
     void registerHandlers(HandlerRegistry handlers) {
@@ -74,19 +68,14 @@ final class JobCommands {
         authorizer.checkPrivilege(command.userName(), Privilege.ADMIN, command.tableId());
         DatabaseId databaseId =
                 catalog.getTable(command.tableId()).getDescriptor().databaseId();
-        if (jobs.streamActiveJobs()
-                .anyMatch(job -> job.name().equalsIgnoreCase(command.name()) && jobs.isInDatabase(job, databaseId))) {
+        if (jobs.hasActiveJob(databaseId, command.name())) {
             throw new CinderException(
                     ErrorCode.ALREADY_EXISTS, "Routine load '%s' already exists".formatted(command.name()));
         }
-        if (jobs.streamActiveJobs().count() >= MAX_ACTIVE_JOB_COUNT) {
-            throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "The cluster already has the maximum of %d routine loads".formatted(MAX_ACTIVE_JOB_COUNT));
-        }
+        jobs.checkCapacity(1);
         long epochMillis = store.getStamp().epochMillis();
         var job = new RoutineLoadJob(
-                new JobEpoch(jobIds.getValue() + 1, 1),
+                new JobEpoch(jobs.getNextJobId(), 1),
                 command.name(),
                 command.tableId(),
                 command.userName(),
@@ -97,7 +86,6 @@ final class JobCommands {
                 epochMillis,
                 store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? jobs.listColumnNames(command.tableId()) : List.of());
         setStart(job, command.start());
-        jobIds.advanceTo(job.getId());
         jobs.putJob(job);
     }
 

@@ -12,14 +12,18 @@ import io.cinder.core.id.TableId;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.routine.OffsetRequest;
 import io.cinder.protocol.routine.RecordChecksum;
+import io.cinder.protocol.routine.RoutineLoadBackup;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +74,26 @@ final class OffsetStore {
 
     void putOffsets(Key key, TopicOffsets offsets) {
         putEntry(new Entry(key, offsets, requireNonNull(entriesByKey.get(key)).scope()));
+    }
+
+    List<RoutineLoadBackup.Offsets> exportOffsets(TableId tableId, Function<Key, Scope> scopeInference) {
+        return entriesByKey.values().stream()
+                .filter(entry -> entry.key().tableId().equals(tableId))
+                .sorted(Comparator.comparing(entry -> entry.key().encodeKey(), Arrays::compare))
+                .map(entry -> new RoutineLoadBackup.Offsets(
+                        entry.key().topic(),
+                        entry.key().offsetGroup(),
+                        entry.offsets(),
+                        Objects.requireNonNullElse(entry.scope(), scopeInference.apply(entry.key()))
+                                == Scope.ALL_PARTITIONS))
+                .toList();
+    }
+
+    void restoreOffsets(TableId tableId, RoutineLoadBackup.Offsets source) {
+        putEntry(new Entry(
+                new Key(tableId, source.topic(), source.offsetGroup()),
+                source.offsets(),
+                source.coversAllPartitions() ? Scope.ALL_PARTITIONS : Scope.LISTED_PARTITIONS));
     }
 
     Stream<TableId> streamTableIds() {

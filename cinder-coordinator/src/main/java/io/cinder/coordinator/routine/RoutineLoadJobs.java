@@ -4,20 +4,25 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.CommitRoutineBatch;
 import io.cinder.protocol.routine.JobEpoch;
 import io.cinder.protocol.routine.ListRoutineLoads;
 import io.cinder.protocol.routine.ListSkippedRecords;
+import io.cinder.protocol.routine.RoutineLoadBackup;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.rpc.Empty;
@@ -31,6 +36,8 @@ import java.util.stream.Stream;
 
 /// The replicated routine loads: their records, their reads and their removal. Confined to the event loop.
 public final class RoutineLoadJobs {
+    /// Each job costs threads and broker connections on up to `maxTaskCount` nodes.
+    private static final int MAX_ACTIVE_JOB_COUNT = 100;
     /// Stopped jobs stay only for `SHOW ALL ROUTINE LOAD`.
     private static final int MAX_STOPPED_JOB_COUNT = 100;
 
@@ -46,6 +53,7 @@ public final class RoutineLoadJobs {
     private final CatalogState catalog;
     private final StoredMap<RoutineLoadJob> storedJobs;
     private final Map<Long, RoutineLoadJob> jobsById = new TreeMap<>();
+    private final StoredCounter jobIds;
     private final OffsetStore offsets;
     private final JobStatistics statistics;
 
@@ -54,6 +62,7 @@ public final class RoutineLoadJobs {
         this.catalog = catalog;
         storedJobs = store.openMap(RecordType.ROUTINE_LOAD, RoutineLoadJob.class);
         storedJobs.forEachValue(job -> jobsById.put(job.getId(), job));
+        jobIds = store.openCounter("routineLoadId");
         offsets = new OffsetStore(store);
         statistics = new JobStatistics(store);
     }
@@ -73,6 +82,51 @@ public final class RoutineLoadJobs {
         handlers.addRead(
                 ListSkippedRecords.class,
                 read -> new ListSkippedRecords.Response(statistics.listSkippedRecords(read.jobId())));
+    }
+
+    public void checkCapacity(int addedJobCount) {
+        if (streamActiveJobs().count() + addedJobCount > MAX_ACTIVE_JOB_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The cluster would exceed the maximum of %d routine loads".formatted(MAX_ACTIVE_JOB_COUNT));
+        }
+    }
+
+    public RoutineLoadBackup exportJobs(TableId tableId) {
+        return new RoutineLoadBackup(
+                streamActiveJobs().filter(job -> job.tableId().equals(tableId)).toList(),
+                offsets.exportOffsets(tableId, this::inferScope));
+    }
+
+    /// Adds paused jobs that `userName` owns. A name that is in use gets the job's ID as a suffix.
+    public void restoreJobs(TableDescriptor table, RoutineLoadBackup source, String userName) {
+        source.offsets().forEach(entry -> offsets.restoreOffsets(table.id(), entry));
+        long epochMillis = store.getStamp().epochMillis();
+        for (RoutineLoadJob job : source.jobs()) {
+            String name = job.name();
+            while (hasActiveJob(table.databaseId(), name)) {
+                name += "_" + getNextJobId();
+            }
+            putJob(new RoutineLoadJob(
+                    new JobEpoch(getNextJobId(), 1),
+                    name,
+                    table.id(),
+                    userName,
+                    job.spec(),
+                    RoutineLoadJob.State.PAUSED,
+                    "Restored from a backup",
+                    epochMillis,
+                    epochMillis,
+                    job.columnNames()));
+        }
+    }
+
+    long getNextJobId() {
+        return jobIds.getValue() + 1;
+    }
+
+    boolean hasActiveJob(DatabaseId databaseId, String name) {
+        return streamActiveJobs().anyMatch(job -> job.name().equalsIgnoreCase(name) && isInDatabase(job, databaseId));
     }
 
     /// Returns a command for each dropped table that still has offsets, and for each job that lacks its column names.
@@ -132,6 +186,7 @@ public final class RoutineLoadJobs {
     }
 
     void putJob(RoutineLoadJob job) {
+        jobIds.advanceTo(job.getId());
         jobsById.put(job.getId(), job);
         storedJobs.putValue(job.getId(), job);
         List<RoutineLoadJob> stoppedJobs =

@@ -109,8 +109,9 @@ public final class OpenTransactions {
     }
 
     /// Returns a set with every transaction that has committed to the table, and none that can still do so.
+    /// Restored ones have negative IDs.
     public TransactionSet getClosedIds(TableId tableId) {
-        RangeSet<Long> closedIds = TreeRangeSet.create(List.of(Range.closedOpen(0L, ids.getLastId() + 1)));
+        RangeSet<Long> closedIds = TreeRangeSet.create(List.of(Range.closedOpen(Long.MIN_VALUE, ids.getLastId() + 1)));
         LongStream openIds = transactions.values().stream()
                 .filter(transaction -> transaction.request().tableId().equals(tableId))
                 .mapToLong(transaction -> transaction.id().value());

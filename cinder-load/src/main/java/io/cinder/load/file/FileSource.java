@@ -42,6 +42,9 @@ public interface FileSource extends AutoCloseable {
     /// @throws FileChangedException if the file is no longer the listed version
     void readRange(SourceFile file, long position, ByteBuffer target) throws IOException;
 
+    /// Creates or replaces a file atomically and durably.
+    void writeFile(String uri, byte[] contents) throws IOException;
+
     @Override
     default void close() {}
 }

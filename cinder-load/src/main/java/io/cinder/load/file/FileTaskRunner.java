@@ -7,6 +7,7 @@ import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.backup.BackupTasks;
 import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult;
@@ -24,14 +25,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/// Runs the file load tasks that the coordinator leader gives to this node. It belongs to the event loop.
+/// Runs the file load and backup tasks that the coordinator leader gives to this node. It belongs to the event loop.
 ///
 /// A task lives only while the leader polls it. That one rule covers cancelled jobs, timeouts and leader changes.
 public final class FileTaskRunner {
     private final class RunningTask {
         final CompletableFuture<FileTaskResult> result;
         Cancellable leaseTimer = () -> {};
-        boolean cancelled;
+        volatile boolean cancelled;
 
         RunningTask(long taskId, FileTask task) {
             memory.addBytes(config.getTaskMemoryBytes());
@@ -41,6 +42,7 @@ public final class FileTaskRunner {
                         case FileTask.LoadSplit split ->
                             SplitTask.run(node, config, workspaces, arena, sources, taskId, split, () -> cancelled);
                         case FileTask.MergeTablets merge -> merger.mergeTablets(merge, arena, () -> cancelled);
+                        case FileTask.CopyFiles copy -> backups.runTask(copy, () -> cancelled);
                     })
                     .whenComplete((_, _) -> {
                         idleArenas.push(arena);
@@ -55,6 +57,7 @@ public final class FileTaskRunner {
     private final WorkspacePool workspaces;
     private final FileSource.Factory sources;
     private final PieceMerger merger;
+    private final BackupTasks backups;
     private final MemoryReservation memory;
     private final Counter endedTasks;
     private final Counter splitBytes;
@@ -70,10 +73,11 @@ public final class FileTaskRunner {
             FileTaskConfig config,
             FileSource.Factory sources,
             PieceMerger merger,
+            BackupTasks backups,
             PrometheusRegistry registry) {
         this.endedTasks = Counter.builder()
                 .name("cinder_file_load_tasks_total")
-                .help("Split and merge tasks of file loads by outcome: OK or an error code")
+                .help("Tasks of file loads, backups and restores by outcome: OK or an error code")
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
@@ -88,6 +92,7 @@ public final class FileTaskRunner {
         this.workspaces = new WorkspacePool(node.environment(), config.chunkBytes());
         this.sources = sources;
         this.merger = merger;
+        this.backups = backups;
         this.memory = node.environment().memory().getPool(MemoryShare.FILE_LOAD).openReservation("file load tasks");
         node.rpc().registerHandler(StartFileTask.class, this::startTask);
         node.rpc().registerHandler(PollFileTask.class, this::pollTask);
@@ -139,7 +144,7 @@ public final class FileTaskRunner {
                 splitBytes.inc(split.counters().inputBytes());
                 releaseSlot("OK");
             }
-            case FileTaskResult.TabletsMerged _ -> releaseSlot("OK");
+            case FileTaskResult.TabletsMerged _, FileTaskResult.FilesCopied _ -> releaseSlot("OK");
             case FileTaskResult.PiecesLost _ -> releaseSlot(ErrorCode.CORRUPT_DATA.name());
         }
     }

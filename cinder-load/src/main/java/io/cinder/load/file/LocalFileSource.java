@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.system.DirectIo;
+import io.cinder.core.runtime.system.DurableFiles;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -96,6 +97,18 @@ final class LocalFileSource implements FileSource {
         if (!describeFile(file.uri(), path).equals(file)) {
             throw new FileChangedException(file);
         }
+    }
+
+    @Override
+    public void writeFile(String uri, byte[] contents) throws IOException {
+        Path path = parsePath(uri);
+        Path ancestor = path;
+        while (!Files.exists(ancestor)) {
+            ancestor = requireNonNull(ancestor.getParent());
+        }
+        resolveLinks(ancestor, uri);
+        DurableFiles.createDirectories(requireNonNull(path.getParent()));
+        DurableFiles.writePrivateFile(path, contents);
     }
 
     private static Path parsePath(String uri) {

@@ -21,15 +21,18 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.retry.RetryMode;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /// The `s3://` paths of an S3-compatible store. Thread-safe.
 ///
@@ -102,6 +105,8 @@ final class S3FileSource implements FileSource {
                         .orElse(false))
                 // The mode AUTO, which the environment could select, queries the instance metadata service.
                 .defaultsMode(DefaultsMode.STANDARD)
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
@@ -126,14 +131,24 @@ final class S3FileSource implements FileSource {
                             "s3://" + location.bucket() + "/" + object.key(), object.size(), object.eTag()))
                     .toList();
         } catch (SdkException failure) {
-            if (failure instanceof S3Exception refusal
-                    && refusal.statusCode() < MIN_SERVER_ERROR_STATUS
-                    && !refusal.isThrottlingException()) {
-                throw new CinderException(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "The object store refused to list '%s': %s".formatted(pattern, refusal.getMessage()),
-                        refusal);
-            }
+            checkTransient(failure, "list", pattern);
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    @Override
+    public void writeFile(String uri, byte[] contents) throws IOException {
+        Location location = Location.parse(uri);
+        // All stores verify this header, but not all know the SDK's newer checksums.
+        String md5 = Md5Utils.md5AsBase64(contents);
+        try {
+            client.putObject(
+                    request -> request.bucket(location.bucket())
+                            .key(location.key())
+                            .contentMD5(md5),
+                    RequestBody.fromBytes(contents));
+        } catch (SdkException failure) {
+            checkTransient(failure, "write", uri);
             throw new IOException(failure.getMessage(), failure);
         }
     }
@@ -163,6 +178,17 @@ final class S3FileSource implements FileSource {
     @Override
     public void close() {
         client.close();
+    }
+
+    private static void checkTransient(SdkException failure, String operation, String uri) {
+        if (failure instanceof S3Exception refusal
+                && refusal.statusCode() < MIN_SERVER_ERROR_STATUS
+                && !refusal.isThrottlingException()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The object store refused to %s '%s': %s".formatted(operation, uri, refusal.getMessage()),
+                    refusal);
+        }
     }
 
     /// HTTP lets a server or a cache ignore `Range`, and some stores ignore `If-Match`.

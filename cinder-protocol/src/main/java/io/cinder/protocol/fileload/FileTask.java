@@ -4,6 +4,8 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.backup.BackupTask;
+import io.cinder.protocol.backup.Repository;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -41,6 +43,10 @@ public sealed interface FileTask {
             List<Bucket> buckets,
             List<StagedSplit> splits)
             implements FileTask {}
+
+    /// Copies to or from a repository.
+    @TypeId(3)
+    record CopyFiles(Repository repository, BackupTask task) implements FileTask {}
 
     /// @param merged the result of another replica, which is cheaper to copy than the pieces are to merge
     record Bucket(int index, TabletId tabletId, @Nullable MergedPart merged) {}

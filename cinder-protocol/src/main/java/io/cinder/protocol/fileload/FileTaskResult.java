@@ -36,6 +36,14 @@ public sealed interface FileTaskResult {
     @TypeId(3)
     record PiecesLost(long attemptId) implements FileTaskResult {}
 
+    /// @param paths the files that the snapshot's manifest must name
+    /// @param sizeBytes the size of the rows or labels in the repository
+    /// @param copiedBytes the part of `sizeBytes` that did not come from an earlier backup
+    @TypeId(4)
+    record FilesCopied(List<String> paths, long rowCount, long sizeBytes, long copiedBytes) implements FileTaskResult {
+        public static final FilesCopied NONE = new FilesCopied(List.of(), 0, 0, 0);
+    }
+
     /// @param line counts from 1 at the start of the file or range; 0 if the error has no line
     /// @param detail the text that follows the position in a message
     record InputError(String uri, long line, String detail) {

@@ -30,6 +30,15 @@ public record CommitTransaction(
                 transactionId, tableId, label, schemaVersion, fingerprint, counters, tablets, newAcknowledgements);
     }
 
+    /// See [TabletManifest#restoredVersion].
+    public CommitTransaction withRestoredVersion(long version) {
+        List<TabletManifest> restored = tablets.stream()
+                .map(part -> new TabletManifest(part.tabletId(), part.segmentCount(), part.rowCount(), version))
+                .toList();
+        return new CommitTransaction(
+                transactionId, tableId, label, schemaVersion, fingerprint, counters, restored, acknowledgements);
+    }
+
     /// @param tabletIndexes the elements of `tablets` that `node` holds whole and fsynced
     public record Acknowledgement(NodeIncarnation node, BitSet tabletIndexes) {}
 

@@ -5,5 +5,6 @@ public enum LoadSource {
     PUSH,
     INSERT,
     FILE_LOAD,
-    ROUTINE_LOAD
+    ROUTINE_LOAD,
+    RESTORE
 }

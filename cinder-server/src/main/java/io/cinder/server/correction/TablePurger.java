@@ -1,9 +1,12 @@
 package io.cinder.server.correction;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.backup.ListBackupJobs;
 import io.cinder.protocol.correction.TablePurge;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.NodeMembership;
@@ -27,16 +30,27 @@ record TablePurger(NodeContext node, StatementContext context) {
         context.getAccount().checkPrivilege(Privilege.ADMIN, databaseName, name.name());
         Catalog catalog = context.readCatalog();
         FeatureLevel.checkEnabled(catalog.featureLevel(), FeatureLevel.LEVEL_2, "ADMIN PURGE TABLE");
-        List<TransactionId> openIds =
-                eraseRows(catalog.getTable(databaseName, name.name()).id());
+        TableId tableId = catalog.getTable(databaseName, name.name()).id();
+        List<TransactionId> openIds = eraseRows(tableId);
         var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name());
         context.callOnEventLoop(() -> Futures.allOf(node.metadata().getCachedNodes().stream()
                 .filter(peer -> peer.membership() != NodeMembership.REMOVED)
                 .map(peer -> node.rpc().call(peer.address(), request, context.getRemainingTime()))
                 .toList()));
         LOG.info("user={} purged table={}.{}", context.getAccount().name(), databaseName, name.name());
-        return new StatementResult.Done(
-                0, openIds.isEmpty() ? "" : "The rows of running or prepared loads were not erased: txnIds=" + openIds);
+        String openLoads =
+                openIds.isEmpty() ? "" : "The rows of running or prepared loads were not erased: txnIds=" + openIds;
+        return new StatementResult.Done(0, (openLoads + " " + describeBackups(tableId)).strip());
+    }
+
+    /// A cancelled backup has left files too, and a restored table has the snapshot from which it came.
+    private String describeBackups(TableId tableId) {
+        SetMultimap<String, String> snapshotsByLocation = LinkedHashMultimap.create();
+        context.callCoordinator(new ListBackupJobs()).jobs().stream()
+                .filter(job -> job.tableIds().contains(tableId))
+                .forEach(job ->
+                        snapshotsByLocation.put(job.location(), job.spec().snapshotName()));
+        return snapshotsByLocation.isEmpty() ? "" : "The backups were not erased: snapshots=" + snapshotsByLocation;
     }
 
     private List<TransactionId> eraseRows(TableId tableId) {

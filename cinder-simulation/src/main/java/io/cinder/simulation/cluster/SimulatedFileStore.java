@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/// The files that all nodes can read. Some reads fail, as those of an object store do.
+/// The files that all nodes can read. Some reads and writes fail, as those of an object store do.
 public final class SimulatedFileStore implements FileSource {
-    private static final double READ_FAILURE_PROBABILITY = 0.005;
+    private static final double FAILURE_PROBABILITY = 0.005;
 
     private final RandomGenerator random;
     private final Map<String, byte[]> contentsByUri = new TreeMap<>();
@@ -27,11 +27,19 @@ public final class SimulatedFileStore implements FileSource {
         contentsByUri.put(uri, contents.getBytes(UTF_8));
     }
 
-    /// A pattern is a prefix.
+    @Override
+    public void writeFile(String uri, byte[] contents) throws IOException {
+        contentsByUri.put(uri, contents);
+        if (random.nextDouble() < FAILURE_PROBABILITY) {
+            throw new IOException("Simulated loss of the response to a write of uri=" + uri);
+        }
+    }
+
+    /// A pattern is a prefix, with an optional final `*`.
     @Override
     public List<SourceFile> listFiles(String pattern, int maxCount) {
         return contentsByUri.entrySet().stream()
-                .filter(file -> file.getKey().startsWith(pattern))
+                .filter(file -> file.getKey().startsWith(pattern.replaceFirst("\\*$", "")))
                 .limit(maxCount)
                 .map(file -> new SourceFile(file.getKey(), file.getValue().length, "1"))
                 .toList();
@@ -39,7 +47,7 @@ public final class SimulatedFileStore implements FileSource {
 
     @Override
     public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
-        if (random.nextDouble() < READ_FAILURE_PROBABILITY) {
+        if (random.nextDouble() < FAILURE_PROBABILITY) {
             throw new IOException("Simulated read failure of uri=" + file.uri());
         }
         target.put(requireNonNull(contentsByUri.get(file.uri())), Math.toIntExact(position), target.remaining());

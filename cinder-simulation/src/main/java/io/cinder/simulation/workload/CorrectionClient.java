@@ -3,12 +3,15 @@ package io.cinder.simulation.workload;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.RevertLoads;
@@ -36,16 +39,21 @@ import org.jspecify.annotations.Nullable;
 
 /// Loads, reverts, deletes and purges in its own table, one step at a time, so its rows after each step are known.
 /// Concurrent reads must return one of those states, and the same one when they are repeated as an earlier snapshot.
+///
+/// Its backups run beside its next steps. It later restores each one, and continues in the restored table.
 final class CorrectionClient {
     private static final int MAX_ROW_COUNT = 8;
     private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
 
-    private record Observation(long logIndex, Multiset<Payload.Row> rows) {}
+    private record Observation(TableId tableId, long logIndex, Multiset<Payload.Row> rows) {}
+
+    private record Backup(String name, Multiset<Payload.Row> rows, int payloadCount, int deleteCount) {}
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
-    private final TableAdministrator.Table table;
+    private final TableAdministrator administrator;
+    private final BackupClient backups;
     private final List<Payload> payloads = new ArrayList<>();
     private final List<DeleteRows> deletes = new ArrayList<>();
     private final List<Observation> observations = new ArrayList<>();
@@ -53,21 +61,26 @@ final class CorrectionClient {
     /// The rows after each number of steps. The last step may be running.
     private final List<Multiset<Payload.Row>> states = new ArrayList<>(List.of(ImmutableMultiset.of()));
 
+    private TableAdministrator.Table table;
+    private @Nullable Backup unrestoredBackup;
     private int finishedStepCount;
 
-    CorrectionClient(SimulatedCluster cluster, TableAdministrator.Table table) {
+    CorrectionClient(SimulatedCluster cluster, TableAdministrator administrator) {
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
-        this.table = table;
+        this.administrator = administrator;
+        this.backups = new BackupClient(cluster);
+        this.table = cluster.getSimulation().await(administrator.createTable());
     }
 
     CompletableFuture<?> runRandomStep() {
-        CompletableFuture<?> step = switch (payloads.isEmpty() ? -1 : random.nextInt(10)) {
+        CompletableFuture<?> step = switch (payloads.isEmpty() ? -1 : random.nextInt(11)) {
             case 0 -> revertLoad(cluster.drawElement(payloads));
             case 1, 2 -> deleteRows(random.nextInt(MAX_ROW_COUNT));
             case 3 -> new RetryingPush(cluster, table.model(), cluster.drawElement(payloads)).start();
             case 4 -> deletes.isEmpty() ? pushPayload() : repeatDelete(cluster.drawElement(deletes));
             case 5 -> startPurge(PURGE_TIMEOUT);
+            case 10 -> unrestoredBackup == null ? startBackup() : restoreBackup(unrestoredBackup);
             default -> pushPayload();
         };
         return step.thenRun(() -> finishedStepCount = states.size() - 1);
@@ -78,11 +91,12 @@ final class CorrectionClient {
         int firstStateIndex = finishedStepCount;
         int replicaNumber = random.nextInt(TableAdministrator.REPLICA_COUNT);
         Observation earlier = observations.isEmpty() || random.nextBoolean() ? null : cluster.drawElement(observations);
+        TableId tableId = earlier == null ? table.id() : earlier.tableId();
         var finished = new CompletableFuture<Void>();
         cluster.getClientScheduler().schedule(READ_TIMEOUT, () -> finished.complete(null));
         Futures.addCallback(
                 cluster.drawElement(cluster.getNodes())
-                        .submitRequest(node -> readSnapshot(node, earlier, replicaNumber)),
+                        .submitRequest(node -> readSnapshot(node, tableId, earlier, replicaNumber)),
                 cluster.getClientScheduler(),
                 observation -> {
                     checkRows(
@@ -102,18 +116,19 @@ final class CorrectionClient {
     }
 
     private CompletableFuture<Observation> readSnapshot(
-            NodeServices node, @Nullable Observation earlier, int replicaNumber) {
+            NodeServices node, TableId tableId, @Nullable Observation earlier, int replicaNumber) {
         var history = new EarlierSnapshots(node.context().coordinator(), TableRead.STEP_TIMEOUT);
         return node.context()
                 .metadata()
-                .takeSnapshot(List.of(table.id()), TableRead.STEP_TIMEOUT)
-                .thenApply(snapshot -> Optional.ofNullable(snapshot.tables().get(table.id()))
+                .takeSnapshot(List.of(tableId), TableRead.STEP_TIMEOUT)
+                .thenApply(snapshot -> Optional.ofNullable(snapshot.tables().get(tableId))
                         .orElseThrow(() -> new CinderException(ErrorCode.TIMEOUT, "The read outlasted its table")))
                 .thenCompose(current -> earlier == null
                         ? CompletableFuture.completedFuture(current)
                         : history.readSnapshot(current, new SnapshotPoint.AtIndex(earlier.logIndex())))
                 .thenCompose(snapshot -> RoutedScan.scanTable(node, snapshot, replicaNumber)
-                        .thenApply(rows -> new Observation(snapshot.logIndex(), ImmutableMultiset.copyOf(rows))));
+                        .thenApply(
+                                rows -> new Observation(tableId, snapshot.logIndex(), ImmutableMultiset.copyOf(rows))));
     }
 
     private void checkRows(Observation observation, List<Multiset<Payload.Row>> expectedStates) {
@@ -143,7 +158,8 @@ final class CorrectionClient {
                 .thenApply(snapshot -> requireNonNull(snapshot.catalog())
                         .getDatabase(Workload.DATABASE)
                         .id())
-                .thenCompose(databaseId -> cluster.callLeader(new GetLabelState(databaseId, payload.getLabel())))
+                .thenCompose(
+                        databaseId -> cluster.callLeader(new GetLabelState(databaseId, payload.getLabel(), table.id())))
                 .thenApply(state -> new RevertLoads.Load(
                         table.id(),
                         payload.getLabel(),
@@ -176,6 +192,40 @@ final class CorrectionClient {
                 original.fingerprint()));
     }
 
+    private CompletableFuture<?> startBackup() {
+        unrestoredBackup = new Backup(
+                "restored_" + Long.toHexString(random.nextLong()), states.getLast(), payloads.size(), deletes.size());
+        return backups.submitBackup(unrestoredBackup.name(), table.id());
+    }
+
+    private CompletableFuture<?> restoreBackup(Backup backup) {
+        unrestoredBackup = null;
+        return backups.awaitLastJob().thenCompose(job -> {
+            if (job.reason().startsWith("A purge has erased")) {
+                return CompletableFuture.allOf();
+            }
+            checkFinished(job, backup);
+            states.add(backup.rows());
+            payloads.subList(backup.payloadCount(), payloads.size()).clear();
+            deletes.subList(backup.deleteCount(), deletes.size()).clear();
+            return backups.submitRestore(backup.name(), backup.name())
+                    .thenCompose(_ -> backups.awaitLastJob())
+                    .thenAccept(restore -> checkFinished(restore, backup))
+                    .thenCompose(_ -> administrator.adoptRestoredTable(
+                            table, backup.name(), Lists.transform(payloads, Payload::getLabel)::contains))
+                    .thenAccept(restored -> table = restored);
+        });
+    }
+
+    private static void checkFinished(BackupJobStatus job, Backup backup) {
+        if (job.state() != BackupJobStatus.State.FINISHED
+                || job.progress().rowCount() != backup.rows().size()) {
+            throw new PromiseViolation(
+                    PromiseViolation.Promise.CORRECTED,
+                    "%s did not copy rowCount=%d".formatted(job, backup.rows().size()));
+        }
+    }
+
     /// Purges the table without faults, after which replicas must store exactly its remaining rows.
     Optional<String> findUnerasedRows() {
         Simulation simulation = cluster.getSimulation();
@@ -190,7 +240,8 @@ final class CorrectionClient {
                                 cluster.drawElement(cluster.getNodes()),
                                 (_, _, _) -> {},
                                 rows -> checkRows(
-                                        new Observation(0, ImmutableMultiset.copyOf(rows)), List.of(states.getLast())))
+                                        new Observation(table.id(), 0, ImmutableMultiset.copyOf(rows)),
+                                        List.of(states.getLast())))
                         .readReplicas(tablet -> tablet.replicaNodeIds().get(replicaNumber))))
                 .flatMap(Optional::stream)
                 .findFirst();

@@ -2,6 +2,7 @@ package io.cinder.simulation.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /// Issues the DDL of a run. One table never loses rows, so that its checks are exact. The other is truncated, loses
@@ -87,10 +89,12 @@ final class TableAdministrator {
         Table kept = tables.getFirst();
         TableDescriptor descriptor = catalog.findTable(kept.id()).orElseThrow();
         TableModel model = kept.model()
-                .copyCommittedPayloads(label -> simulation
-                                .await(cluster.callLeader(new GetLabelState(descriptor.databaseId(), label)))
-                                .state()
-                        == LabelState.VISIBLE);
+                .copyCommittedPayloads(
+                        descriptor.getName(),
+                        label -> simulation
+                                        .await(cluster.callLeader(new GetLabelState(descriptor.databaseId(), label)))
+                                        .state()
+                                == LabelState.VISIBLE);
         models.add(model);
         tables.set(0, new Table(kept.id(), kept.partitioned(), model));
         tableIdsWithAddedColumn.clear();
@@ -154,6 +158,14 @@ final class TableAdministrator {
     private CompletableFuture<?> removeRows(Table table, IntPredicate removesDay, DdlCommand command) {
         TableModel.Removal removal = table.model().startRemoval(removesDay);
         return cluster.callLeader(command).thenRun(() -> table.model().finishRemoval(removal));
+    }
+
+    CompletableFuture<Table> adoptRestoredTable(Table source, String name, Predicate<Label> isRestored) {
+        TableModel model = source.model().copyCommittedPayloads(name, isRestored);
+        models.add(model);
+        return readCatalog()
+                .thenApply(catalog ->
+                        new Table(catalog.getTable(Workload.DATABASE, name).id(), source.partitioned(), model));
     }
 
     CompletableFuture<Table> createTable() {

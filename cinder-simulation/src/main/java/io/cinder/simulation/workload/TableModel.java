@@ -79,9 +79,10 @@ final class TableModel {
         return name;
     }
 
-    /// Returns the model of the table after a recovery, which must keep exactly the payloads whose labels it keeps.
-    TableModel copyCommittedPayloads(Predicate<Label> isCommitted) {
-        var copy = new TableModel(name);
+    /// Returns the model of the table after a recovery or restore, which must keep exactly the payloads whose labels it
+    /// keeps.
+    TableModel copyCommittedPayloads(String newName, Predicate<Label> isCommitted) {
+        var copy = new TableModel(newName);
         for (PayloadState state : List.copyOf(payloads.values())) {
             if (isCommitted.test(state.payload.getLabel())) {
                 copy.recordAttempt(state.payload);

@@ -190,7 +190,7 @@ public final class Workload {
     }
 
     private CorrectionClient createCorrectionClient() {
-        return new CorrectionClient(cluster, cluster.getSimulation().await(administrator.createTable()));
+        return new CorrectionClient(cluster, administrator);
     }
 
     private NodeId chooseRunningReplica(TabletDescriptor tablet, int replicaNumber) {

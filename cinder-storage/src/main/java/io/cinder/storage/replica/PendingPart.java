@@ -1,5 +1,6 @@
 package io.cinder.storage.replica;
 
+import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.file.LiveList;
@@ -92,9 +93,11 @@ public final class PendingPart {
         return !segments.removeEntries(filter).isEmpty();
     }
 
-    Rowset toRowset(int diskIndex, long version) {
+    Rowset toRowset(int diskIndex, VersionBinding binding) {
         List<StoredSegment> stored = new ArrayList<>();
         getCopy(diskIndex).forEach((_, segment) -> stored.add(segment.stored()));
-        return new Rowset(VersionSet.of(version), id.transactionId(), stored);
+        return binding.manifest().restoredVersion() > 0
+                ? new Rowset(VersionSet.ofRange(1, binding.version()), null, stored)
+                : new Rowset(VersionSet.of(binding.version()), id.transactionId(), stored);
     }
 }

@@ -103,7 +103,7 @@ public final class PendingStore {
         if (replica.holdsVersion(binding.version())) {
             releasePart(partId);
         } else if (part != null && disk != null) {
-            replicas.installRowset(replica, part.toRowset(disk.getIndex(), binding.version()));
+            replicas.installRowset(replica, part.toRowset(disk.getIndex(), binding));
             removePart(partId);
         } else {
             replicas.awaitPart(replica, transactionId, binding);

@@ -5,18 +5,20 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Rewrites one segment without some of its rows, a row group at a time. It blocks, and is used once.
-///
-/// The result keeps every version, also one without remaining rows, so it replaces the input in a rowset.
 public final class SegmentEraser {
     private final TableSchema schema;
     private final Segment segment;
@@ -25,6 +27,7 @@ public final class SegmentEraser {
     private final ByteWriter encoded = new ByteWriter();
     private final SegmentWriter writer = new SegmentWriter(encoded);
     private final Multiset<Long> rowVersions = HashMultiset.create();
+    private int nextRowGroupIndex;
 
     public SegmentEraser(TableSchema tableSchema, Segment segment) {
         this.schema = tableSchema.withSharedTablets(!segment.hasOnlyTabletBucket());
@@ -33,22 +36,18 @@ public final class SegmentEraser {
                 .toList();
     }
 
+    /// Writes a segment with every version, also one without remaining rows, so it replaces the input in a rowset.
+    ///
     /// @param erasedRows returns those of the row group with the given index
     /// @param minSnapshot the first of the [SnapshotPositions] that contains none of them
     public void writeSegment(IntFunction<BitSet> erasedRows, long minSnapshot, SegmentOutput output)
             throws IOException {
         SegmentMerger.checkSchemaIsCurrent(schema, segment);
         writer.startSegment();
-        for (int index = 0; index < segment.getRowGroupCount(); index++) {
-            BitSet erased = erasedRows.apply(index);
-            int[] rows = IntStream.range(0, segment.getRowCount(index))
-                    .filter(row -> !erased.get(row))
-                    .toArray();
-            if (rows.length > 0) {
-                writeRows(readRowGroup(index), rows);
-                output.write(encoded.getContents());
-                encoded.setPosition(0);
-            }
+        while (hasMoreRowGroups()) {
+            copyNextRowGroup(VersionSet.ALL, erasedRows);
+            output.write(encoded.getContents());
+            encoded.setPosition(0);
         }
         List<SegmentVersion> versions = segment.readVersions().stream()
                 .map(entry ->
@@ -56,6 +55,49 @@ public final class SegmentEraser {
                 .toList();
         writer.finishSegment(schema, columns, versions, Math.max(minSnapshot, segment.getMinSnapshot()));
         output.write(encoded.getContents());
+    }
+
+    public boolean hasMoreRowGroups() {
+        return nextRowGroupIndex < segment.getRowGroupCount();
+    }
+
+    /// Returns a segment for a backup, with the remaining rows of `versions` from the next row groups. It ends after
+    /// `targetBytes`, and is absent if no such row is left.
+    public Optional<ByteBuffer> exportSegment(
+            VersionSet versions,
+            IntFunction<BitSet> erasedRows,
+            UnaryOperator<TransactionId> idMapper,
+            int targetBytes) {
+        writer.startSegment();
+        rowVersions.clear();
+        while (hasMoreRowGroups() && encoded.getPosition() < targetBytes) {
+            copyNextRowGroup(versions, erasedRows);
+        }
+        if (rowVersions.isEmpty()) {
+            return Optional.empty();
+        }
+        List<SegmentVersion> entries = segment.readVersions().stream()
+                .filter(entry -> rowVersions.contains(entry.version()))
+                .map(entry -> new SegmentVersion(
+                        entry.version(), idMapper.apply(entry.transactionId()), rowVersions.count(entry.version())))
+                .toList();
+        writer.finishSegment(schema, columns, entries, /* minSnapshot= */ 0);
+        return Optional.of(ByteBuffer.wrap(encoded.copyContents()));
+    }
+
+    private void copyNextRowGroup(VersionSet versions, IntFunction<BitSet> erasedRows) {
+        BitSet erased = erasedRows.apply(nextRowGroupIndex);
+        ColumnBatch batch = readRowGroup(nextRowGroupIndex++);
+        long[] versionsByRow = ((LongVector) batch.getVectors().getLast()).getValues();
+        int[] rows = IntStream.range(0, batch.getRowCount())
+                .filter(row -> !erased.get(row) && versions.contains(versionsByRow[row]))
+                .toArray();
+        for (int row : rows) {
+            rowVersions.add(versionsByRow[row]);
+        }
+        if (rows.length > 0) {
+            writeRows(batch, rows);
+        }
     }
 
     private ColumnBatch readRowGroup(int rowGroupIndex) {
@@ -69,10 +111,6 @@ public final class SegmentEraser {
     }
 
     private void writeRows(ColumnBatch batch, int[] rows) {
-        long[] versions = ((LongVector) batch.getVectors().getLast()).getValues();
-        for (int row : rows) {
-            rowVersions.add(versions[row]);
-        }
         SortedBatch sorted = sorter.sortRows(schema, batch, List.of(), rows, rows.length, _ -> false);
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rows.length);
         writer.encodeRowGroups(schema, sorted, rowGroups, _ -> {});

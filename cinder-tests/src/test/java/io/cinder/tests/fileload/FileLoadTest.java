@@ -9,13 +9,13 @@ import io.cinder.client.ClientConfig;
 import io.cinder.client.ClientException;
 import io.cinder.client.Push;
 import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.S3Server;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RemoteFileLoad;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,9 +28,6 @@ import java.util.Properties;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
-import org.gaul.s3proxy.S3Proxy;
-import org.gaul.s3proxy.auth.AuthenticationType;
-import org.gaul.s3proxy.nio2blob.FilesystemNio2BlobStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -269,26 +266,9 @@ class FileLoadTest {
             writeFile("exports/day/a" + index + ".txt", "");
         }
         writeFile("exports/day/sales.csv", "1,2027-01-01,\n".repeat(10_000));
-        String secret = "secret-of-the-test";
-        S3Proxy server = S3Proxy.builder()
-                .blobStore(new FilesystemNio2BlobStore(directory.toString()))
-                .endpoint(URI.create("http://127.0.0.1:0"))
-                .awsAuthentication(AuthenticationType.AWS_V4, "loader", secret)
-                .metricsEnabled(false)
-                .build();
-        server.start();
-        try {
-            Map<String, String> source = Map.of(
-                    "s3.endpoint",
-                    "http://127.0.0.1:" + server.getPort(),
-                    "s3.region",
-                    "us-east-1",
-                    "s3.access_key",
-                    "loader",
-                    "s3.secret_key",
-                    "wrong-" + secret,
-                    "use_path_style",
-                    "true");
+        String secret = S3Server.SECRET_KEY;
+        try (var server = S3Server.start(directory)) {
+            Map<String, String> source = server.createProperties("wrong-" + secret);
             List<String> patterns = List.of("s3://exports/day/*.csv");
             assertThatThrownBy(() -> job.submit("sales", patterns, source, Map.of()))
                     .hasMessageContaining("403")
@@ -300,7 +280,7 @@ class FileLoadTest {
                     "AWS_REGION",
                     "us-east-1",
                     "AWS_ACCESS_KEY_ID",
-                    "loader",
+                    S3Server.ACCESS_KEY,
                     "AWS_SECRET_ACCESS_KEY",
                     secret,
                     "AWS_SESSION_TOKEN",
@@ -317,8 +297,6 @@ class FileLoadTest {
             assertThat(output.text()).contains("LOADED: 10000 rows").doesNotContain(secret);
             assertThat(cluster.findFilesContaining(secret)).isEmpty();
             assertThat(job.waitUntilEnded(_ -> {}).errorMessage()).isEmpty();
-        } finally {
-            server.stop();
         }
         assertThat(cluster.queryRows(database, TOTALS)).containsExactly("10000|10000");
         assertThat(cluster.queryRows(database, "SHOW LOAD").getFirst()).doesNotContain(secret);

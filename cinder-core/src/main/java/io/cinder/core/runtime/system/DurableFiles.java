@@ -1,5 +1,6 @@
 package io.cinder.core.runtime.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -30,12 +31,16 @@ public final class DurableFiles {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
 
-    /// Atomically replaces `file` by one with mode 0600, which is the mode of a new temporary file.
     public static void writePrivateFile(Path file, String text) throws IOException {
+        writePrivateFile(file, text.getBytes(UTF_8));
+    }
+
+    /// Atomically replaces `file` by one with mode 0600, which is the mode of a new temporary file.
+    public static void writePrivateFile(Path file, byte[] contents) throws IOException {
         Path directory = requireNonNull(file.toAbsolutePath().getParent());
         Path temporaryFile = Files.createTempFile(directory, null, null);
         try {
-            Files.writeString(temporaryFile, text);
+            Files.write(temporaryFile, contents);
             // A rename can reach the disk before the contents, which would replace the old file by an empty one.
             syncPath(temporaryFile);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

@@ -1,0 +1,169 @@
+package io.cinder.coordinator.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.correction.RowRemovals;
+import io.cinder.coordinator.fileload.FileLoadScheduler;
+import io.cinder.coordinator.label.LabelBackups;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.LeaderHistory;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.routine.RoutineLoadJobs;
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.backup.BackupJobSpec;
+import io.cinder.protocol.backup.BackupJobStatus;
+import io.cinder.protocol.backup.BackupJobStatus.Kind;
+import io.cinder.protocol.backup.CancelBackupJob;
+import io.cinder.protocol.backup.ReadBackupLabels;
+import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.protocol.backup.SubmitBackup;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.protocol.rpc.Empty;
+import java.util.List;
+import java.util.Map;
+
+/// Takes the snapshot of a backup, and serves its labels. Confined to the event loop.
+///
+/// Replicas keep nothing for a backup: each row has its version, so a tablet can be read at the snapshot later.
+public record BackupCommands(
+        StateStore store,
+        CatalogState catalog,
+        TabletDirectory tablets,
+        LeaderHistory leaderHistory,
+        LabelBackups labels,
+        RowRemovals removals,
+        RoutineLoadJobs routineLoads,
+        BackupJobs jobs) {
+    /// A restore logs the manifest, which then has about 7 MB.
+    private static final int MAX_TABLET_COUNT = 100_000;
+
+    @TypeId(881)
+    record FinishBackup(long jobId) implements Command<Empty> {}
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(SubmitBackup.class, this::submitBackup);
+        handlers.addRead(ReadBackupLabels.class, this::readLabels);
+        handlers.addInternalCommand(
+                FinishBackup.class,
+                command -> jobs.endJob(jobs.getJob(command.jobId()), BackupJobStatus.State.FINISHED, ""));
+    }
+
+    /// Lets a new leader drive the backups and the restores.
+    public void registerDrivers(FileLoadScheduler scheduler) {
+        scheduler.addJobKind(
+                jobs::getRunningJobs,
+                (context, job) ->
+                        job.isRestore() ? new RestoreDriver(context, jobs, job) : new BackupDriver(context, this, job));
+    }
+
+    private void submitBackup(SubmitBackup command) {
+        BackupJobSpec spec = command.spec();
+        Repository repository = jobs.checkSubmission(spec);
+        if (repository.isReadOnly()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "Repository '%s' is read-only".formatted(repository.name()));
+        }
+        if (command.tableIds().isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.TABLE_NOT_FOUND, "Database '%s' has no table".formatted(spec.databaseName()));
+        }
+        if (jobs.getRunningJobs().stream()
+                .map(BackupJob::getDefinition)
+                .anyMatch(other -> other.repository().id().equals(repository.id())
+                        && other.spec().snapshotName().equals(spec.snapshotName()))) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "A running job already uses snapshot '%s'".formatted(spec.snapshotName()));
+        }
+        long tabletCount = command.tableIds().stream()
+                .flatMap(tableId -> catalog.getTable(tableId).copyPartitions().stream())
+                .mapToLong(partition -> describePartition(partition).tablets().size())
+                .sum();
+        if (tabletCount > MAX_TABLET_COUNT) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The tables have tabletCount=%d with rows, but the limit of a backup is %d"
+                            .formatted(tabletCount, MAX_TABLET_COUNT));
+        }
+        long jobId = jobs.allocateJobId();
+        takeSnapshot(jobId, command, repository);
+        // The labels and the removals are read later by log index, which includes the entry's remaining commands.
+        store.runAtEntryEnd(() -> {
+            if (jobs.findJob(jobId).isPresent()
+                    && command.tableIds().stream()
+                            .allMatch(tableId -> catalog.findTable(tableId).isPresent())) {
+                takeSnapshot(jobId, command, repository);
+            } else {
+                jobs.cancelJob(new CancelBackupJob(jobId, "A table was dropped during the backup"));
+            }
+        });
+    }
+
+    private void takeSnapshot(long jobId, SubmitBackup command, Repository repository) {
+        List<TableState> tables =
+                command.tableIds().stream().map(catalog::getTable).toList();
+        var manifest = new SnapshotManifest(
+                requireNonNull(leaderHistory.getNewestPosition()),
+                store.getStamp().epochMillis(),
+                command.spec().databaseName(),
+                tables.stream().map(this::describeTable).toList(),
+                labels.getKeyDatabaseIds(tables.getFirst().getDescriptor().databaseId()),
+                List.of());
+        jobs.putJob(new BackupJob.Definition(
+                jobId,
+                Kind.BACKUP,
+                command.spec(),
+                repository,
+                store.getStamp(),
+                manifest,
+                command.tableIds(),
+                Maps.toMap(
+                        command.tableIds(), tableId -> catalog.getTable(tableId).getRemovalCount())));
+    }
+
+    private SnapshotManifest.Table describeTable(TableState table) {
+        return new SnapshotManifest.Table(
+                table.getId(),
+                table.getDescriptor().definition(),
+                table.copyPartitions().stream()
+                        .map(BackupCommands::describePartition)
+                        .toList(),
+                routineLoads.exportJobs(table.getId()));
+    }
+
+    private static SnapshotManifest.Partition describePartition(PartitionState partition) {
+        return new SnapshotManifest.Partition(
+                partition.getKey(),
+                partition.getTablets().size(),
+                partition.getTablets().stream()
+                        .filter(tablet -> tablet.getVersion() > 0)
+                        .map(tablet -> new SnapshotManifest.Tablet(
+                                tablet.getId(), tablet.getIndex(), tablet.getVersion(), null))
+                        .toList());
+    }
+
+    private ReadBackupLabels.Page readLabels(ReadBackupLabels request) {
+        BackupJob.Definition job = jobs.getJob(request.jobId()).getDefinition();
+        long logIndex = job.submission().logIndex();
+        // This fails for a dropped table, whose labels may have been deleted.
+        Map<TableId, TransactionSet> laterReverts = Maps.toMap(
+                job.tableIds(),
+                tableId -> removals.getRevertsAfter(catalog.getTable(tableId).getId(), logIndex));
+        return labels.readPage(
+                request.fromKey(),
+                logIndex,
+                job.removalCounts(),
+                (tableId, transactionId) ->
+                        requireNonNull(laterReverts.get(tableId)).contains(transactionId));
+    }
+}

@@ -1,0 +1,116 @@
+package io.cinder.coordinator.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.fileload.SchedulerContext;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.Column;
+import io.cinder.protocol.backup.BackupTask;
+import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.rpc.Empty;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/// Gives each tablet of a backup to one of its replicas, and has the manifest written last.
+final class BackupDriver extends CopyDriver {
+    private final TabletDirectory tablets;
+    private final SnapshotManifest plan;
+    private final Map<TableId, List<RowRemoval>> removalsByTable;
+
+    BackupDriver(SchedulerContext context, BackupCommands state, BackupJob job) {
+        super(context, state.jobs(), job);
+        tablets = state.tablets();
+        plan = job.getDefinition().manifest();
+        removalsByTable = Maps.toMap(
+                job.getDefinition().tableIds(),
+                tableId ->
+                        state.removals().getRemovalsAt(tableId, plan.position().logIndex()));
+    }
+
+    @Override
+    Optional<Command<Empty>> findDecision() {
+        if (job.getRemainingTaskCount() == 0) {
+            return Optional.of(new BackupCommands.FinishBackup(job.getId()));
+        }
+        return plan.tables().stream()
+                .filter(_ -> !isManifestDue())
+                .flatMap(table -> findLoss(table).stream())
+                .findFirst()
+                .map(this::createAbortCommand);
+    }
+
+    @Override
+    Optional<Assignment> assignTask(int taskIndex) {
+        int tabletCount = job.getTabletTasks().size();
+        if (taskIndex < tabletCount) {
+            return assignTablet(job.getTabletTasks().get(taskIndex));
+        }
+        Optional<NodeRecord> node = context.dispatcher().findLeastBusyNode();
+        return taskIndex == tabletCount
+                ? node.map(worker -> new Assignment(worker, new BackupTask.BackUpLabels(job.getId())))
+                : node.filter(_ -> isManifestDue()).map(worker -> new Assignment(worker, createManifestTask()));
+    }
+
+    private boolean isManifestDue() {
+        return job.getRemainingTaskCount() == 1;
+    }
+
+    private Optional<String> findLoss(SnapshotManifest.Table source) {
+        String name = source.definition().name();
+        Optional<TableState> table = context.catalog().findTable(source.id());
+        if (table.isEmpty()) {
+            return Optional.of("Table '%s' was dropped during the backup".formatted(name));
+        }
+        Set<Integer> columnIds = Set.copyOf(
+                Lists.transform(table.get().getDescriptor().getSchema().columns(), Column::id));
+        return source.definition().schema().columns().stream()
+                .filter(column -> !columnIds.contains(column.id()))
+                .findFirst()
+                .map(column ->
+                        "Column '%s' of table '%s' was dropped during the backup".formatted(column.name(), name));
+    }
+
+    private Optional<Assignment> assignTablet(BackupJob.TabletTask source) {
+        Optional<TabletState> tablet = tablets.findTablet(source.tablet().id());
+        if (tablet.isEmpty()) {
+            abortJob("A dropped partition of table '%s' was erased during the backup"
+                    .formatted(source.table().definition().name()));
+            return Optional.empty();
+        }
+        var task = new BackupTask.BackUpTablet(
+                plan.position(),
+                source.table().definition().schema(),
+                source.tablet().id(),
+                source.tablet().version(),
+                requireNonNull(removalsByTable.get(source.tableId())));
+        return context.dispatcher()
+                .findLeastBusyNode(
+                        tablet.get().getPlacement().getCurrentNodeIds().stream().map(context.nodes()::getNode))
+                .map(node -> new Assignment(node, task));
+    }
+
+    private BackupTask createManifestTask() {
+        Map<TabletId, String> indexPaths = new HashMap<>();
+        List<BackupJob.TabletTask> tabletTasks = job.getTabletTasks();
+        for (int index = 0; index < tabletTasks.size(); index++) {
+            for (String path : job.getResultPaths(index)) {
+                indexPaths.put(tabletTasks.get(index).tablet().id(), path);
+            }
+        }
+        return new BackupTask.WriteManifest(
+                job.getDefinition().spec().snapshotName(),
+                plan.withPaths(indexPaths, job.getResultPaths(tabletTasks.size())));
+    }
+}

@@ -1,0 +1,56 @@
+package io.cinder.coordinator.backup;
+
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.fileload.SchedulerContext;
+import io.cinder.protocol.backup.BackupTask;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.rpc.Empty;
+import java.util.Optional;
+
+/// Creates the partitions of a restore, and then gives its tablets and label files to any nodes.
+final class RestoreDriver extends CopyDriver {
+    private final BackupJob.Definition definition;
+
+    RestoreDriver(SchedulerContext context, BackupJobs jobs, BackupJob job) {
+        super(context, jobs, job);
+        definition = job.getDefinition();
+    }
+
+    @Override
+    Optional<Command<Empty>> findDecision() {
+        for (int index = 0; index < definition.tableIds().size(); index++) {
+            TableState table = context.catalog().getTable(definition.tableIds().get(index));
+            if (table.getPartitionCount()
+                    < definition.manifest().tables().get(index).partitions().size()) {
+                return Optional.of(new RestoreCommands.CreateRestoredPartitions(job.getId()));
+            }
+        }
+        return job.getRemainingTaskCount() == 0
+                ? Optional.of(new RestoreCommands.CommitRestore(job.getId()))
+                : Optional.empty();
+    }
+
+    @Override
+    Optional<Assignment> assignTask(int taskIndex) {
+        return context.dispatcher()
+                .findLeastBusyNode()
+                .flatMap(node -> createTask(taskIndex).map(task -> new Assignment(node, task)));
+    }
+
+    private Optional<BackupTask> createTask(int taskIndex) {
+        int labelFileIndex = taskIndex - job.getTabletTasks().size();
+        if (labelFileIndex >= 0) {
+            return Optional.of(new BackupTask.RestoreLabelFile(
+                    job.getId(), definition.manifest().labelPaths().get(labelFileIndex)));
+        }
+        BackupJob.TabletTask source = job.getTabletTasks().get(taskIndex);
+        TableState table = context.catalog().getTable(source.tableId());
+        return table.findPartition(source.partitionKey())
+                .map(partition -> new BackupTask.RestoreTablet(
+                        definition.spec(),
+                        table.getDescriptor(),
+                        partition.toDescriptor(),
+                        source.tablet(),
+                        partition.getTablets().get(source.tablet().index()).getVersion() > 0));
+    }
+}

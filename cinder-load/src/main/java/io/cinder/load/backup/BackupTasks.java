@@ -1,0 +1,30 @@
+package io.cinder.load.backup;
+
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.load.file.FileSource;
+import io.cinder.load.transaction.TransactionFactory;
+import io.cinder.protocol.fileload.FileTask;
+import io.cinder.protocol.fileload.FileTaskResult;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.storage.purge.RemovedRowFinder;
+import io.cinder.storage.replica.ReplicaReader;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/// Starts a node's tasks of backups and restores. It belongs to the event loop.
+public record BackupTasks(
+        NodeContext node,
+        FileSource.Factory sources,
+        ReplicaReader replicas,
+        RemovedRowFinder removedRowFinder,
+        TransactionFactory transactions) {
+    /// @param isCancelled is called by workers too
+    public CompletableFuture<FileTaskResult> runTask(FileTask.CopyFiles request, BooleanSupplier isCancelled) {
+        return node.environment()
+                .workers()
+                .submit(WorkClass.BULK, () -> RepositoryFiles.open(sources, request.repository()))
+                .thenCompose(files -> new BackupAttempt(this, files, isCancelled)
+                        .runTask(request.task())
+                        .whenComplete((_, _) -> files.close()));
+    }
+}

@@ -1,0 +1,223 @@
+package io.cinder.load.backup;
+
+import com.google.common.hash.Hashing;
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.codec.StoredFormats;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.load.file.FileChangedException;
+import io.cinder.load.file.FileSource;
+import io.cinder.protocol.backup.BackupLabel;
+import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.protocol.fileload.SourceFile;
+import io.cinder.protocol.transport.Transport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/// The files of a [Repository], format version 1. Every call blocks.
+///
+///     repository                  the repository's ID
+///     snapshots/NAME.manifest     a [SnapshotManifest], which is written last
+///     labels/HASH                 a [LabelFile]
+///     tablets/ID/HASH             a [TabletIndex] or a [DataFile]
+///     tablets/ID/latest-CLUSTER   a copy of the tablet's newest index, from which the next backup continues
+///
+///     File := "CBAK" formatVersion:int32 record checksum:int32
+///
+/// Integers are big-endian, `record` is encoded by [RecordCodec], and the checksum is the CRC32C of the preceding
+/// bytes. `HASH` is the first half of the file's SHA-256, so a manifest determines every byte of its snapshot, and
+/// repeated or concurrent tasks cannot overwrite each other.
+///
+/// A missing or altered file causes `MALFORMED_INPUT`, and a failure that may pass `SOURCE_UNAVAILABLE`.
+public record RepositoryFiles(FileSource source, String location) implements AutoCloseable {
+    private static final int MAGIC = 0x4342414b;
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int HASH_LENGTH = 32;
+    private static final String ID_PATH = "repository";
+    private static final String MANIFEST_PREFIX = "snapshots/";
+    private static final String MANIFEST_SUFFIX = ".manifest";
+    private static final RecordCodec<Identity> IDENTITY_CODEC = RecordCodec.of(Identity.class);
+    private static final RecordCodec<SnapshotManifest> MANIFEST_CODEC = RecordCodec.of(SnapshotManifest.class);
+
+    private record Identity(UUID id) {}
+
+    record LabelFile(List<BackupLabel> labels) {
+        static final RecordCodec<LabelFile> CODEC = RecordCodec.of(LabelFile.class);
+    }
+
+    /// @param segments merged segments without removed rows
+    record DataFile(List<ByteBuffer> segments) {
+        static final RecordCodec<DataFile> CODEC = RecordCodec.of(DataFile.class);
+    }
+
+    /// Fails unless this node sees the same directory as the node that created `repository`.
+    public static RepositoryFiles open(FileSource.Factory sources, Repository repository) {
+        var files = new RepositoryFiles(sources.openSource(repository.properties()), repository.location());
+        try {
+            if (!files.findId().equals(Optional.of(repository.id()))) {
+                throw new CinderException(
+                        ErrorCode.SOURCE_UNAVAILABLE,
+                        "'%s' does not hold repository '%s': it was deleted, or is not mounted on this node"
+                                .formatted(repository.location(), repository.name()));
+            }
+            return files;
+        } catch (CinderException failure) {
+            files.close();
+            throw failure;
+        }
+    }
+
+    public Optional<UUID> findId() {
+        return findRecord(ID_PATH, IDENTITY_CODEC).map(Identity::id);
+    }
+
+    public UUID writeId(UUID id) {
+        writeRecord(ID_PATH, IDENTITY_CODEC, new Identity(id));
+        return id;
+    }
+
+    public List<String> listSnapshotNames() {
+        return listFiles(getManifestPath("*")).keySet().stream()
+                .map(path -> path.substring(MANIFEST_PREFIX.length(), path.length() - MANIFEST_SUFFIX.length()))
+                .toList();
+    }
+
+    public Optional<SnapshotManifest> findManifest(String snapshotName) {
+        return findRecord(getManifestPath(snapshotName), MANIFEST_CODEC);
+    }
+
+    /// Never replaces the manifest of another backup.
+    void writeManifest(String snapshotName, SnapshotManifest manifest) {
+        if (findManifest(snapshotName)
+                .filter(existing -> existing.position().equals(manifest.position()))
+                .isEmpty()) {
+            checkSnapshotAbsent(snapshotName);
+            writeRecord(getManifestPath(snapshotName), MANIFEST_CODEC, manifest);
+        }
+    }
+
+    public void checkSnapshotAbsent(String snapshotName) {
+        if (!listFiles(getManifestPath(snapshotName)).isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS, "Snapshot '%s' already exists in '%s'".formatted(snapshotName, location));
+        }
+    }
+
+    /// Returns the files that match `pattern`, by path.
+    Map<String, SourceFile> listFiles(String pattern) {
+        Map<String, SourceFile> files = new TreeMap<>();
+        try {
+            source.listFiles(getUri(pattern), Integer.MAX_VALUE)
+                    .forEach(file -> files.put(file.uri().substring(location.length() + 1), file));
+        } catch (IOException failure) {
+            throw createAccessError(pattern, failure);
+        }
+        return files;
+    }
+
+    /// Writes a file under its hash, and returns its path.
+    <T> String addRecord(String directory, RecordCodec<T> codec, T value) {
+        byte[] contents = encodeFile(codec.encode(value));
+        String path = directory + "/" + computeHash(contents);
+        writeFile(path, contents);
+        return path;
+    }
+
+    /// Reads a file that [#addRecord] wrote.
+    <T> T readRecord(String path, RecordCodec<T> codec) {
+        byte[] contents = findContents(path).orElseThrow(() -> createDamageError(path, "is missing"));
+        if (!path.endsWith("/" + computeHash(contents))) {
+            throw createDamageError(path, "does not match its hash");
+        }
+        return decodeFile(path, codec, contents);
+    }
+
+    <T> void writeRecord(String path, RecordCodec<T> codec, T value) {
+        writeFile(path, encodeFile(codec.encode(value)));
+    }
+
+    <T> Optional<T> findRecord(String path, RecordCodec<T> codec) {
+        return findContents(path).map(contents -> decodeFile(path, codec, contents));
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+
+    private static byte[] encodeFile(byte[] record) {
+        ByteBuffer file = ByteBuffer.allocate(HEADER_BYTES + record.length + Integer.BYTES)
+                .putInt(MAGIC)
+                .putInt(FORMAT_VERSION)
+                .put(record);
+        return file.putInt(StoredFormats.computeChecksum(file.slice(0, file.position())))
+                .array();
+    }
+
+    private <T> T decodeFile(String path, RecordCodec<T> codec, byte[] contents) {
+        ByteBuffer file = ByteBuffer.wrap(contents);
+        int checksumOffset = contents.length - Integer.BYTES;
+        if (checksumOffset < HEADER_BYTES
+                || file.getInt() != MAGIC
+                || file.getInt(checksumOffset) != StoredFormats.computeChecksum(file.slice(0, checksumOffset))) {
+            throw createDamageError(path, "does not match its checksum");
+        }
+        StoredFormats.checkVersion("'" + getUri(path) + "'", file.getInt(), FORMAT_VERSION);
+        return codec.decode(file.limit(checksumOffset));
+    }
+
+    private Optional<byte[]> findContents(String path) {
+        SourceFile file = listFiles(path).get(path);
+        if (file == null) {
+            return Optional.empty();
+        }
+        if (file.sizeBytes() > Transport.MAX_FRAME_BYTES) {
+            throw createDamageError(path, "has sizeBytes=" + file.sizeBytes());
+        }
+        ByteBuffer contents = ByteBuffer.allocate((int) file.sizeBytes());
+        try {
+            source.readRange(file, 0, contents);
+        } catch (IOException | FileChangedException failure) {
+            // A repeated task may have written the same bytes again.
+            throw createAccessError(path, failure);
+        }
+        return Optional.of(contents.array());
+    }
+
+    private void writeFile(String path, byte[] contents) {
+        try {
+            source.writeFile(getUri(path), contents);
+        } catch (IOException failure) {
+            throw createAccessError(path, failure);
+        }
+    }
+
+    private static String getManifestPath(String snapshotName) {
+        return MANIFEST_PREFIX + snapshotName + MANIFEST_SUFFIX;
+    }
+
+    private String getUri(String path) {
+        return location + "/" + path;
+    }
+
+    private static String computeHash(byte[] contents) {
+        return Hashing.sha256().hashBytes(contents).toString().substring(0, HASH_LENGTH);
+    }
+
+    private CinderException createDamageError(String path, String problem) {
+        return new CinderException(
+                ErrorCode.MALFORMED_INPUT, "The backup is damaged: '%s' %s".formatted(getUri(path), problem));
+    }
+
+    private CinderException createAccessError(String path, Exception cause) {
+        return new CinderException(
+                ErrorCode.SOURCE_UNAVAILABLE, "Cannot access '%s': %s".formatted(getUri(path), cause), cause);
+    }
+}

@@ -1,0 +1,229 @@
+package io.cinder.load.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.load.backup.RepositoryFiles.DataFile;
+import io.cinder.protocol.backup.BackupTask;
+import io.cinder.protocol.backup.RestoredTransactionIds;
+import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
+import io.cinder.storage.purge.RemovedRowFinder;
+import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentEraser;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.segment.SnapshotPositions;
+import io.cinder.storage.segment.VersionSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/// Writes the rows of a tablet that its earlier backups lack. It blocks, and is used once.
+///
+/// The unit of reuse is a set of versions and not a file, because compaction replaces files, and differently on each
+/// replica. A version only ever loses rows, so an earlier part is still right if its versions have as many rows now.
+final class TabletExporter {
+    /// A file is the unit of a request to the object store, and of a prepare in a restore.
+    private static final int TARGET_FILE_BYTES = 4 << 20;
+
+    private final RepositoryFiles files;
+    private final BackupTask.BackUpTablet task;
+    private final TabletSnapshot snapshot;
+    private final RemovedRowFinder removedRowFinder;
+    private final Runnable onStep;
+    private final List<ByteBuffer> bufferedSegments = new ArrayList<>();
+    private final List<String> writtenPaths = new ArrayList<>();
+    private long writtenRowCount;
+
+    /// @param onStep runs between pieces of work, and may block or throw
+    TabletExporter(
+            RepositoryFiles files,
+            BackupTask.BackUpTablet task,
+            TabletSnapshot snapshot,
+            RemovedRowFinder removedRowFinder,
+            Runnable onStep) {
+        this.files = files;
+        this.task = task;
+        this.snapshot = snapshot;
+        this.removedRowFinder = removedRowFinder;
+        this.onStep = onStep;
+    }
+
+    /// Returns the index that the last backup of the tablet wrote in this cluster epoch, unless it is damaged.
+    static Optional<TabletIndex> findLatestIndex(RepositoryFiles files, BackupTask.BackUpTablet task) {
+        try {
+            return files.findRecord(getLatestPath(task), TabletIndex.CODEC)
+                    .filter(index ->
+                            index.snapshot().cluster().equals(task.snapshot().cluster()));
+        } catch (CinderException failure) {
+            if (failure.getCode() == ErrorCode.MALFORMED_INPUT) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
+    }
+
+    FilesCopied exportTablet(List<TabletIndex.Part> earlierParts) {
+        Set<TabletIndex.FileEntry> storedFiles =
+                earlierParts.isEmpty() ? Set.of() : Set.copyOf(listFiles().values());
+        List<TabletIndex.Part> intactParts = earlierParts.stream()
+                .filter(part ->
+                        getVersions(part).getMaxVersion() <= task.version() && storedFiles.containsAll(part.files()))
+                .toList();
+        List<TabletIndex.Part> parts = new ArrayList<>(selectUnchangedParts(intactParts));
+        long reusedBytes = new TabletIndex(task.snapshot(), parts).getSizeBytes();
+        VersionSet missingVersions = VersionSet.ofRange(1, task.version())
+                .subtract(VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)));
+        if (!missingVersions.isEmpty()) {
+            parts.add(writePart(missingVersions));
+        }
+        var index = new TabletIndex(task.snapshot(), parts);
+        if (!missingVersions.isEmpty()) {
+            files.writeRecord(getLatestPath(task), TabletIndex.CODEC, index);
+        }
+        return index.getRowCount() == 0
+                ? FilesCopied.NONE
+                : new FilesCopied(
+                        List.of(files.addRecord(getDirectory(task), TabletIndex.CODEC, index)),
+                        index.getRowCount(),
+                        index.getSizeBytes(),
+                        index.getSizeBytes() - reusedBytes);
+    }
+
+    private List<TabletIndex.Part> selectUnchangedParts(List<TabletIndex.Part> parts) {
+        RangeMap<Long, Integer> partIndexesByVersion = TreeRangeMap.create();
+        for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+            long[] bounds = parts.get(partIndex).versionRanges();
+            for (int index = 0; index < bounds.length; index += 2) {
+                partIndexesByVersion.put(Range.closedOpen(bounds[index], bounds[index + 1]), partIndex);
+            }
+        }
+        long[] rowCounts = new long[parts.size()];
+        readSegments(
+                VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)),
+                selection -> countRowsByVersion(selection)
+                        .forEach((version, rowCount) ->
+                                rowCounts[requireNonNull(partIndexesByVersion.get(version))] += rowCount));
+        return IntStream.range(0, parts.size())
+                .filter(index -> rowCounts[index] == parts.get(index).rowCount())
+                .mapToObj(parts::get)
+                .toList();
+    }
+
+    private Map<Long, Long> countRowsByVersion(SegmentSelection selection) {
+        Segment segment = selection.segment();
+        Map<Long, Long> rowCounts = new HashMap<>();
+        SegmentSelection.readVersions(List.of(selection))
+                .forEach(entry -> rowCounts.put(entry.version(), entry.rowCount()));
+        var versions = new LongVector(Segment.VERSION_COLUMN.type(), 0);
+        findRemovedRows(segment).forEach((rowGroupIndex, rows) -> {
+            segment.readChunk(rowGroupIndex, Segment.VERSION_COLUMN)
+                    .decodeRows(0, segment.getRowCount(rowGroupIndex), versions);
+            rows.stream()
+                    .forEach(row -> rowCounts.computeIfPresent(versions.getValues()[row], (_, count) -> count - 1));
+        });
+        return rowCounts;
+    }
+
+    private TabletIndex.Part writePart(VersionSet versions) {
+        readSegments(versions, selection -> {
+            Map<Integer, BitSet> removedRows = findRemovedRows(selection.segment());
+            var eraser = new SegmentEraser(task.schema(), selection.segment());
+            while (eraser.hasMoreRowGroups()) {
+                eraser.exportSegment(
+                                selection.versions(),
+                                index -> removedRows.getOrDefault(index, new BitSet()),
+                                RestoredTransactionIds::mapId,
+                                TARGET_FILE_BYTES)
+                        .ifPresent(this::addSegment);
+                onStep.run();
+            }
+        });
+        flushSegments();
+        Map<String, TabletIndex.FileEntry> storedFiles = listFiles();
+        return new TabletIndex.Part(
+                versions.toArray(),
+                writtenRowCount,
+                writtenPaths.stream()
+                        .map(path -> requireNonNull(
+                                storedFiles.get(path), () -> "The repository does not list path=" + path))
+                        .toList());
+    }
+
+    private void addSegment(ByteBuffer segment) {
+        writtenRowCount += Segment.open(SegmentSource.of(segment)).getRowCount();
+        bufferedSegments.add(segment);
+        if (bufferedSegments.stream().mapToLong(ByteBuffer::remaining).sum() >= TARGET_FILE_BYTES) {
+            flushSegments();
+        }
+    }
+
+    private void flushSegments() {
+        if (!bufferedSegments.isEmpty()) {
+            writtenPaths.add(files.addRecord(getDirectory(task), DataFile.CODEC, new DataFile(bufferedSegments)));
+            bufferedSegments.clear();
+        }
+    }
+
+    private void readSegments(VersionSet versions, Consumer<SegmentSelection> reader) {
+        long snapshotPosition = SnapshotPositions.computePosition(
+                task.snapshot().cluster().epoch(), task.snapshot().logIndex());
+        for (SegmentSelection selection : snapshot.openSegments()) {
+            if (selection.segment().getMinSnapshot() > snapshotPosition) {
+                throw new CinderException(
+                        ErrorCode.QUERY_CANCELLED,
+                        "A purge has erased rows of snapshot=%d from tabletId=%s"
+                                .formatted(task.snapshot().logIndex(), task.tabletId()));
+            }
+            VersionSet selected = selection.versions().intersect(versions);
+            try {
+                if (!selected.isEmpty()) {
+                    reader.accept(new SegmentSelection(selection.segment(), selected));
+                    onStep.run();
+                }
+            } catch (CinderException failure) {
+                if (TabletSnapshot.isDamage(failure)) {
+                    snapshot.reportCorruption(selection);
+                }
+                throw failure;
+            }
+        }
+    }
+
+    private Map<Integer, BitSet> findRemovedRows(Segment segment) {
+        return task.removals().isEmpty() ? Map.of() : removedRowFinder.findRemovedRows(segment, task.removals());
+    }
+
+    private Map<String, TabletIndex.FileEntry> listFiles() {
+        return Maps.transformEntries(
+                files.listFiles(getDirectory(task) + "/*"),
+                (path, file) -> new TabletIndex.FileEntry(path, file.sizeBytes(), file.version()));
+    }
+
+    private static VersionSet getVersions(TabletIndex.Part part) {
+        return VersionSet.fromArray(part.versionRanges());
+    }
+
+    private static String getDirectory(BackupTask.BackUpTablet task) {
+        return "tablets/" + task.tabletId();
+    }
+
+    private static String getLatestPath(BackupTask.BackUpTablet task) {
+        return getDirectory(task) + "/latest-" + task.snapshot().cluster().clusterId();
+    }
+}

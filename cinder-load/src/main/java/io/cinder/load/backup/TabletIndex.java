@@ -1,0 +1,30 @@
+package io.cinder.load.backup;
+
+import io.cinder.core.codec.RecordCodec;
+import io.cinder.protocol.coordinator.CommittedPosition;
+import java.util.List;
+
+/// The data files that hold a tablet at `snapshot`.
+///
+/// @param parts with disjoint versions; each backup adds at most one
+record TabletIndex(CommittedPosition snapshot, List<Part> parts) {
+    static final RecordCodec<TabletIndex> CODEC = RecordCodec.of(TabletIndex.class);
+
+    /// @param versionRanges as `VersionSet` stores them
+    record Part(long[] versionRanges, long rowCount, List<FileEntry> files) {}
+
+    /// @param version the ETag or the modification time after the write
+    record FileEntry(String path, long sizeBytes, String version) {}
+
+    List<FileEntry> listFiles() {
+        return parts.stream().flatMap(part -> part.files().stream()).toList();
+    }
+
+    long getRowCount() {
+        return parts.stream().mapToLong(Part::rowCount).sum();
+    }
+
+    long getSizeBytes() {
+        return listFiles().stream().mapToLong(FileEntry::sizeBytes).sum();
+    }
+}

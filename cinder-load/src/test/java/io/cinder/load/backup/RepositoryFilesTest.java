@@ -1,0 +1,69 @@
+package io.cinder.load.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.codec.StoredFormats;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.load.file.FileSource;
+import io.cinder.protocol.backup.Repository;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RepositoryFilesTest {
+    private static final UUID ID = new UUID(1, 2);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void distinguishesNewerFormatFromDamage() throws IOException {
+        openFiles("nightly").writeId(ID);
+        Path path = directory.resolve("import/nightly/repository");
+        ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path)).putInt(Integer.BYTES, 2);
+
+        Files.write(path, file.array());
+        assertThatThrownBy(openFiles("nightly")::findId).hasMessageContaining("damaged");
+
+        int checksumOffset = file.limit() - Integer.BYTES;
+        Files.write(
+                path,
+                file.putInt(checksumOffset, StoredFormats.computeChecksum(file.slice(0, checksumOffset)))
+                        .array());
+        assertThatThrownBy(openFiles("nightly")::findId)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNSUPPORTED_FORMAT_VERSION);
+    }
+
+    @Test
+    void refusesDirectoryThatIsNotTheSharedOne() throws IOException {
+        RepositoryFiles files = openFiles("nightly");
+        files.writeId(new UUID(3, 4));
+
+        assertThatThrownBy(() -> RepositoryFiles.open(
+                        _ -> files.source(), new Repository("nightly", files.location(), Map.of(), ID, false)))
+                .hasMessageContaining("not mounted");
+    }
+
+    @Test
+    void writesNothingThroughLinkOutOfImportDirectory() throws IOException {
+        RepositoryFiles files = openFiles("link/nightly");
+        Path outside = Files.createDirectory(directory.resolve("outside"));
+        Files.createSymbolicLink(directory.resolve("import/link"), outside);
+
+        assertThatThrownBy(() -> files.writeId(ID)).hasFieldOrPropertyWithValue("code", ErrorCode.ACCESS_DENIED);
+        assertThat(outside).isEmptyDirectory();
+    }
+
+    private RepositoryFiles openFiles(String path) throws IOException {
+        Path importDirectory = Files.createDirectories(directory.resolve("import"));
+        return new RepositoryFiles(
+                FileSource.createFactory(importDirectory).openSource(Map.of()),
+                "file://" + importDirectory.resolve(path));
+    }
+}

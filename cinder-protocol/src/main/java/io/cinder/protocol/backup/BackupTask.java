@@ -1,0 +1,41 @@
+package io.cinder.protocol.backup;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.coordinator.CommittedPosition;
+import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.List;
+
+/// A task of a backup or restore. Each can be repeated, and ends with `FilesCopied`.
+public sealed interface BackupTask {
+    /// Writes the rows of a local replica that the repository lacks.
+    @TypeId(1)
+    record BackUpTablet(
+            CommittedPosition snapshot, TableSchema schema, TabletId tabletId, long version, List<RowRemoval> removals)
+            implements BackupTask {}
+
+    @TypeId(2)
+    record BackUpLabels(long jobId) implements BackupTask {}
+
+    /// Makes the snapshot exist, after all other tasks.
+    @TypeId(3)
+    record WriteManifest(String snapshotName, SnapshotManifest manifest) implements BackupTask {}
+
+    /// Loads a tablet of a staged table, in a transaction of its own.
+    ///
+    /// @param isCommitted an earlier attempt has committed, and only its result was lost
+    @TypeId(4)
+    record RestoreTablet(
+            BackupJobSpec spec,
+            TableDescriptor table,
+            PartitionDescriptor partition,
+            SnapshotManifest.Tablet source,
+            boolean isCommitted)
+            implements BackupTask {}
+
+    @TypeId(5)
+    record RestoreLabelFile(long jobId, String path) implements BackupTask {}
+}

@@ -1,0 +1,20 @@
+package io.cinder.protocol.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cinder.core.id.TransactionId;
+
+/// Gives the transactions in a backup negative IDs, which no cluster allocates. Rows and labels get the same ones, so a
+/// restored load can still be reverted.
+public final class RestoredTransactionIds {
+    /// Exceeds the IDs of 256 cluster epochs, and lets 128 generations of restored tables follow each other.
+    private static final long OFFSET = 1L << 56;
+
+    private RestoredTransactionIds() {}
+
+    /// An ID from an earlier restore moves too, so the IDs of a table stay distinct.
+    public static TransactionId mapId(TransactionId id) {
+        checkArgument(id.value() < OFFSET, "transactionId=%s is not below offset=%s", id, OFFSET);
+        return new TransactionId(Math.subtractExact(id.value(), OFFSET));
+    }
+}

@@ -1,0 +1,74 @@
+package io.cinder.protocol.backup;
+
+import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.CommittedPosition;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.routine.RoutineLoadBackup;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/// The root of a snapshot in a repository: some tables of one database at one log index.
+///
+/// @param position identifies that index and its cluster
+/// @param labelDatabaseIds the IDs with which the labels were hashed
+/// @param labelPaths the files with the labels of all tables
+public record SnapshotManifest(
+        CommittedPosition position,
+        long epochMillis,
+        String databaseName,
+        List<Table> tables,
+        List<DatabaseId> labelDatabaseIds,
+        List<String> labelPaths) {
+    public record Table(
+            TableId id, TableDefinition definition, List<Partition> partitions, RoutineLoadBackup routineLoads) {
+        public Table withDefinition(String name, int replicaCount) {
+            return new Table(
+                    id,
+                    new TableDefinition(name, definition.schema(), replicaCount, definition.properties()),
+                    partitions,
+                    routineLoads);
+        }
+
+        private Table mapTablets(UnaryOperator<Tablet> mapper) {
+            List<Partition> mapped = partitions.stream()
+                    .map(partition -> new Partition(
+                            partition.key(),
+                            partition.tabletCount(),
+                            partition.tablets().stream().map(mapper).toList()))
+                    .toList();
+            return new Table(id, definition, mapped, routineLoads);
+        }
+    }
+
+    /// @param tablets only those with a version
+    public record Partition(long key, int tabletCount, List<Tablet> tablets) {}
+
+    /// @param indexPath the file that lists the tablet's data files; null if it has no rows, or is not copied yet
+    public record Tablet(
+            TabletId id, int index, long version, @Nullable String indexPath) {}
+
+    /// Completes the plan of a backup with the files that it has written.
+    public SnapshotManifest withPaths(Map<TabletId, String> indexPaths, List<String> newLabelPaths) {
+        UnaryOperator<Tablet> addPath =
+                tablet -> new Tablet(tablet.id(), tablet.index(), tablet.version(), indexPaths.get(tablet.id()));
+        return new SnapshotManifest(
+                position,
+                epochMillis,
+                databaseName,
+                tables.stream().map(table -> table.mapTablets(addPath)).toList(),
+                labelDatabaseIds,
+                newLabelPaths);
+    }
+
+    public SnapshotManifest withTables(List<Table> newTables) {
+        return new SnapshotManifest(position, epochMillis, databaseName, newTables, labelDatabaseIds, labelPaths);
+    }
+
+    public List<String> getTableNames() {
+        return tables.stream().map(table -> table.definition().name()).toList();
+    }
+}

@@ -1,0 +1,5 @@
+/// Repositories, backups and restores.
+@NullMarked
+package io.cinder.protocol.backup;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,113 @@
+package io.cinder.simulation.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.schema.PartitionUnit;
+import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.backup.BackupJobStatus;
+import io.cinder.protocol.backup.CancelBackupJob;
+import io.cinder.protocol.backup.ListBackupJobs;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedCoordinator;
+import io.cinder.simulation.cluster.SimulatedServer;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Injects faults in the middle of a job, which random fault schedules reach only rarely.
+class BackupFaultTest {
+    private final Simulation simulation = new Simulation(4);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation);
+    private final TableAdministrator administrator = new TableAdministrator(cluster);
+    private TableAdministrator.Table table;
+    private BackupClient backups;
+
+    @BeforeEach
+    void startBackup() {
+        cluster.start();
+        simulation.await(administrator.createDatabase());
+        var schema =
+                new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 8, new Partitioning(2, PartitionUnit.DAY));
+        table = new TableAdministrator.Table(
+                simulation.await(administrator.createTable("sales", schema)).id(), true, new TableModel("sales"));
+        for (int index = 0; index < 30; index++) {
+            simulation.await(new RetryingPush(cluster, table.model(), new Payload(2L * index, 40)).start());
+        }
+        backups = new BackupClient(cluster);
+        simulation.await(backups.submitBackup("monday", table.id()));
+    }
+
+    @Test
+    void finishesBothJobsWhenNodeAndLeaderFail() {
+        assertThat(failDuringJob().state()).isEqualTo(BackupJobStatus.State.FINISHED);
+        cluster.getServers().forEach(SimulatedServer::startIfStopped);
+        simulation.runFor(Duration.ofSeconds(10));
+        simulation.await(backups.submitRestore("monday", "copy"));
+
+        assertThat(failDuringJob().progress().rowCount()).isEqualTo(1_200);
+        TableAdministrator.Table copy = simulation.await(administrator.adoptRestoredTable(table, "copy", _ -> true));
+        assertThat(simulation.await(
+                        copy.startRead(cluster, cluster.getNodes().getLast()).readThroughRouter()))
+                .isEmpty();
+    }
+
+    @Test
+    void removesReplicasOfCancelledRestore() {
+        simulation.await(backups.awaitLastJob());
+        long replicaCount = countReplicas();
+        simulation.await(backups.submitRestore("monday", "copy"));
+
+        simulation.await(
+                cluster.callLeader(new CancelBackupJob(runUntilFirstRows().id(), "No longer needed")));
+
+        assertThat(simulation.await(backups.awaitLastJob()).reason()).isEqualTo("No longer needed");
+        assertThat(countReplicas()).isEqualTo(replicaCount);
+    }
+
+    @Test
+    void cancelsRestoreWhoseNameIsTakenMeanwhile() {
+        simulation.await(backups.awaitLastJob());
+        simulation.await(backups.submitRestore("monday", "copy"));
+
+        simulation.await(administrator.createTable(
+                "copy", new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 1, null)));
+
+        assertThat(simulation.await(backups.awaitLastJob()).reason()).contains("already exists");
+    }
+
+    private BackupJobStatus failDuringJob() {
+        runUntilFirstRows();
+        cluster.getNodes().getFirst().getProcess().failPower();
+        cluster.getCoordinators().stream()
+                .filter(SimulatedCoordinator::isLeader)
+                .forEach(leader -> leader.getProcess().kill());
+        return simulation.await(backups.awaitLastJob());
+    }
+
+    private BackupJobStatus runUntilFirstRows() {
+        while (true) {
+            BackupJobStatus job = simulation
+                    .await(cluster.callLeader(new ListBackupJobs()))
+                    .jobs()
+                    .getLast();
+            assertThat(job.state()).isEqualTo(BackupJobStatus.State.RUNNING);
+            if (job.progress().rowCount() > 0) {
+                return job;
+            }
+        }
+    }
+
+    private long countReplicas() {
+        simulation.runFor(Duration.ofSeconds(5));
+        return cluster.getNodes().stream()
+                .mapToLong(node -> node.findServices()
+                        .orElseThrow()
+                        .storage()
+                        .getStatistics()
+                        .replicaCount())
+                .sum();
+    }
+}
