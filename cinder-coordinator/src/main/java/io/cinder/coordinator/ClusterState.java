@@ -130,11 +130,13 @@ record ClusterState(
         new RestoreCommands(store, catalog, tablets, allocator, labels.getBackups(), routineLoads, backupJobs)
                 .registerHandlers(handlers, committer);
         new RemovalCommands(store, catalog, labels, transactions, history, removals).registerHandlers(handlers);
-        new PurgeCommands(store, catalog, tablets, transactions, removals).registerHandlers(handlers);
+        new PurgeCommands(store, catalog, tablets, transactions, nodes, bindingRecords, removals)
+                .registerHandlers(handlers);
         new EarlierSnapshotReader(catalog, versionHistory, removals).registerHandlers(handlers);
         new ClusterSnapshotReader(store, catalog, nodes, removals).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
-        new AssignmentReader(store, nodes, catalog, tablets, versions, bindingRecords, config.assignmentPageSize())
+        new AssignmentReader(
+                        store, nodes, catalog, tablets, versions, bindingRecords, removals, config.assignmentPageSize())
                 .registerHandlers(handlers);
         new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);
 

@@ -268,7 +268,8 @@ final class FakeCoordinator {
                 List.of(),
                 request.dataEpoch() == cluster.epoch() ? Map.of() : sharedVersions,
                 retainedCommits.isEmpty() ? 0 : retainedCommits.firstKey(),
-                null);
+                null,
+                Map.of());
     }
 
     private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {

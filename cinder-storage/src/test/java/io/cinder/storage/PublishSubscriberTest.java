@@ -117,7 +117,8 @@ class PublishSubscriberTest {
 
         Source(String name) {
             process = simulation.addProcess(name);
-            var assignments = new ReadNodeAssignments.Response(1, List.of(), List.of(), List.of(), Map.of(), 0, null);
+            var assignments =
+                    new ReadNodeAssignments.Response(1, List.of(), List.of(), List.of(), Map.of(), 0, null, Map.of());
             process.getRpc().registerHandler(ProbeLeader.class, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
             process.getRpc()
                     .registerHandler(ReadNodeAssignments.class, _ -> CompletableFuture.completedFuture(assignments));

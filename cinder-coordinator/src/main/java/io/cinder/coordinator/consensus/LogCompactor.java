@@ -18,6 +18,13 @@ final class LogCompactor {
     private final RaftExecutor executor;
     private final RaftNodeAdapter node;
     private boolean flushing;
+    /// An erasure compacts the store, then takes a snapshot, and then deletes the earlier ones. These are the log
+    /// indexes that it must cover, and that its steps have covered.
+    private long requestedErasureIndex;
+
+    private long compactedIndex;
+    private long checkpointedErasureIndex;
+    private long erasedIndex;
 
     LogCompactor(MemberContext context, MemberStorage storage, RaftExecutor executor, RaftNodeAdapter node) {
         this.context = context;
@@ -37,16 +44,28 @@ final class LogCompactor {
         }
     }
 
+    /// Returns whether the files are free of the entries through `logIndex`, and of the state that those deleted.
+    boolean requestErasure(long logIndex) {
+        requestedErasureIndex = Math.max(requestedErasureIndex, logIndex <= node.getAppliedIndex() ? logIndex : 0);
+        return erasedIndex >= logIndex;
+    }
+
     void compactIfDue() {
-        if (flushing || !isSnapshotDue()) {
+        if (flushing || (!isSnapshotDue() && erasedIndex >= requestedErasureIndex)) {
             return;
         }
         flushing = true;
         long currentIndex = node.getSnapshotIndex();
+        long erasureIndex = requestedErasureIndex;
+        long checkpointedIndex = checkpointedErasureIndex;
+        Runnable compaction =
+                compactedIndex < erasureIndex ? executor.callGuarded(context.store()::createErasureTask) : () -> {};
         executor.addCallback(
-                context.runInBackground(() -> prepareSnapshot(currentIndex)),
+                context.runInBackground(() -> prepareSnapshot(currentIndex, compaction)),
                 _ -> {
                     flushing = false;
+                    compactedIndex = erasureIndex;
+                    erasedIndex = checkpointedIndex;
                     if (isSnapshotDue()) {
                         takeSnapshot(node.getAppliedIndex());
                     }
@@ -55,9 +74,12 @@ final class LogCompactor {
     }
 
     /// Does the slow work on a worker, so that the event loop has to write only what changed meanwhile.
-    private Empty prepareSnapshot(long currentIndex) throws IOException {
+    private Empty prepareSnapshot(long currentIndex, Runnable compaction) throws IOException {
         CheckpointDirectories.deleteSnapshots(context.environment().disk(), index -> index < currentIndex);
+        // This makes the deletion of the previous log durable.
+        context.environment().disk().syncDirectory("");
         context.store().flushChanges();
+        compaction.run();
         return Empty.INSTANCE;
     }
 
@@ -67,6 +89,7 @@ final class LogCompactor {
         // A snapshot records that a member change is committed, so that restarts no longer need the previous members.
         boolean membersChanged = node.getApi().getCommittedMembers().getLogIndex() > Math.max(1, snapshotIndex);
         return membersChanged
+                || (appliedCount > 0 && checkpointedErasureIndex < compactedIndex)
                 || appliedCount >= context.config().snapshotEntryCount()
                 || (appliedCount > 0
                         && storage.getLogSizeBytes() >= context.config().snapshotLogBytes());
@@ -86,6 +109,7 @@ final class LogCompactor {
             long discardedIndex = Math.max(
                     node.getSnapshotIndex(), logIndex - context.config().snapshotEntryCount());
             node.replaceSnapshot(RaftModels.toSnapshotEntry(snapshot), discardedIndex);
+            checkpointedErasureIndex = compactedIndex;
         });
     }
 }

@@ -5,6 +5,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.coordinator.GetCoordinatorAddresses;
+import io.cinder.protocol.correction.EraseCoordinatorHistory;
 import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.ListCoordinators;
@@ -58,6 +59,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         lifecycle.findSession(),
                         _ -> CompletableFuture.completedFuture(
                                 lifecycle.getMembership().getAddresses())));
+        rpc.registerHandler(
+                EraseCoordinatorHistory.class,
+                request -> CompletableFuture.completedFuture(new EraseCoordinatorHistory.Response(lifecycle
+                        .findSession()
+                        .map(session -> session.requestErasure(request.logIndex()))
+                        .orElse(false))));
         lifecycle.startMember();
     }
 

@@ -139,6 +139,10 @@ final class RaftSession implements RaftExecutor.Listener {
         return result;
     }
 
+    boolean requestErasure(long logIndex) {
+        return compactor.requestErasure(logIndex);
+    }
+
     void receiveEnvelope(RaftEnvelope envelope) {
         if (isAllowed(envelope.payload())) {
             executor.execute(() -> {

@@ -2,6 +2,7 @@ package io.cinder.coordinator.correction;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -23,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +42,18 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     private record Stored(
             long sequenceNumber, TableId tableId, long logIndex, long lastPartitionId, RowRemoval removal) {}
 
+    /// The last release of a table's removals.
+    ///
+    /// @param barrierPosition see [#getMinCheckpointPositions]
+    private record Release(TableId tableId, long logIndex, long barrierPosition) {}
+
     private final StateStore store;
     private final TabletDirectory tablets;
     private final VersionHistory history;
     private final StoredMap<Stored> storedRemovals;
     private final StoredCounter sequenceNumbers;
+    private final StoredMap<Release> storedReleases;
+    private final Map<TableId, Release> releases = new TreeMap<>();
 
     /// Oldest first.
     private final ListMultimap<TableId, Stored> removalsByTable = ArrayListMultimap.create();
@@ -58,6 +68,8 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         storedRemovals = store.openMap(RecordType.ROW_REMOVAL, Stored.class);
         sequenceNumbers = store.openCounter("rowRemovalSequenceNumber");
         storedRemovals.forEachValue(stored -> removalsByTable.put(stored.tableId(), stored));
+        storedReleases = store.openMap(RecordType.REMOVAL_RELEASE, Release.class);
+        storedReleases.forEachValue(release -> releases.put(release.tableId(), release));
         tablets.addDeleteListener(partition -> deleteObsoleteRemovals(partition.getTable()));
     }
 
@@ -68,7 +80,10 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         long changeIndex = Math.max(
                 table.getLayoutVersion(),
                 removals.isEmpty() ? 0 : removals.getLast().logIndex());
-        return changeIndex > knownIndex ? getCurrentRemovals(table.getId()) : null;
+        Release release = releases.get(table.getId());
+        return changeIndex > knownIndex || (release != null && release.logIndex() > knownIndex)
+                ? getCurrentRemovals(table.getId())
+                : null;
     }
 
     /// Throws if scans need the column to find deleted rows.
@@ -80,7 +95,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                 .anyMatch(used -> used.id() == column.id())) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot drop column '%s' while a partition from before a DELETE on that column exists"
+                    "Cannot drop column '%s' after a DELETE on that column; run ADMIN PURGE TABLE first"
                             .formatted(column.name()));
         }
     }
@@ -140,7 +155,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         if (deleteCount > MAX_DELETE_COUNT || sizeBytes > DeleteRows.MAX_REMOVAL_BYTES) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "Table '%s' would have deleteCount=%d and removalBytes=%d, but the limits are %d and %d; drop its older partitions, or copy its rows to a new table"
+                    "Table '%s' would have deleteCount=%d and removalBytes=%d, but the limits are %d and %d; ADMIN PURGE TABLE releases them"
                             .formatted(
                                     table.getDescriptor().getName(),
                                     deleteCount,
@@ -162,10 +177,36 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         deleteObsoleteRemovals(table);
     }
 
+    /// Deletes removals whose rows a purge has erased before `barrierIndex`.
+    public void releaseRemovals(TableId tableId, long throughIndex, long barrierIndex) {
+        if (deleteOldestRemovals(tableId, stored -> stored.logIndex() <= throughIndex)) {
+            long position = Math.max(
+                    store.getEpochBaseId() + barrierIndex,
+                    getMinCheckpointPositions().getOrDefault(tableId, 0L));
+            var release = new Release(tableId, store.getLogIndex(), position);
+            releases.put(tableId, release);
+            storedReleases.putValue(tableId.value(), release);
+        }
+    }
+
+    /// A disk whose checkpoint precedes a table's position may hold rows of it that no removal hides any longer.
+    public Map<TableId, Long> getMinCheckpointPositions() {
+        return new TreeMap<>(Maps.transformValues(releases, Release::barrierPosition));
+    }
+
+    /// Returns whether it has deleted any.
+    private boolean deleteOldestRemovals(TableId tableId, Predicate<Stored> condition) {
+        List<Stored> removals = removalsByTable.get(tableId);
+        List<Stored> deleted = removals.stream().takeWhile(condition).toList();
+        deleted.forEach(stored -> storedRemovals.deleteValue(stored.sequenceNumber()));
+        removals.subList(0, deleted.size()).clear();
+        currentRemovalCache.remove(tableId);
+        return !deleted.isEmpty();
+    }
+
     /// Deletes the removals that precede all stored partitions of the table.
     private void deleteObsoleteRemovals(TableState table) {
-        List<Stored> removals = removalsByTable.get(table.getId());
-        if (removals.isEmpty()) {
+        if (!removalsByTable.containsKey(table.getId()) && !releases.containsKey(table.getId())) {
             return;
         }
         Stream<PartitionState> dropped = tablets.getDroppedPartitions().values().stream()
@@ -174,9 +215,9 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                 .mapToLong(partition -> partition.getId().value())
                 .min()
                 .orElse(Long.MAX_VALUE);
-        while (!removals.isEmpty() && removals.getFirst().lastPartitionId() < firstPartitionId) {
-            storedRemovals.deleteValue(removals.removeFirst().sequenceNumber());
-            currentRemovalCache.remove(table.getId());
+        deleteOldestRemovals(table.getId(), stored -> stored.lastPartitionId() < firstPartitionId);
+        if (firstPartitionId == Long.MAX_VALUE && releases.remove(table.getId()) != null) {
+            storedReleases.deleteValue(table.getId().value());
         }
     }
 }

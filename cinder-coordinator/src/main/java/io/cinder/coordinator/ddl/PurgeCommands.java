@@ -6,11 +6,15 @@ import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.publish.BindingRecords;
 import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.core.id.TableId;
+import io.cinder.protocol.correction.AppendBarrier;
 import io.cinder.protocol.correction.PurgeHistory;
 import io.cinder.protocol.correction.ReadPurgeScope;
+import io.cinder.protocol.correction.ReleaseRemovals;
 import io.cinder.protocol.membership.FeatureLevel;
 import java.util.stream.Stream;
 
@@ -20,9 +24,15 @@ public record PurgeCommands(
         CatalogState catalog,
         TabletDirectory tablets,
         OpenTransactions transactions,
+        NodeRegistry nodes,
+        BindingRecords bindingRecords,
         RowRemovals removals) {
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(PurgeHistory.class, this::purgeHistory);
+        handlers.addCommand(AppendBarrier.class, _ -> new AppendBarrier.Response(store.getLogIndex()));
+        handlers.addCommand(
+                ReleaseRemovals.class,
+                command -> new ReleaseRemovals.Response(releaseRemovals(command), store.getLogIndex()));
         handlers.addRead(ReadPurgeScope.class, request -> readScope(request.tableId()));
     }
 
@@ -30,6 +40,18 @@ public record PurgeCommands(
         FeatureLevel.checkEnabled(store.getFeatureLevel(), FeatureLevel.LEVEL_2, "ADMIN PURGE TABLE");
         catalog.markTablePurged(catalog.getTable(command.tableId()));
         streamDroppedPartitions(command.tableId()).forEach(tablets::makeRemovalDue);
+    }
+
+    private ReleaseRemovals.Outcome releaseRemovals(ReleaseRemovals command) {
+        if (command.nodes().size() != nodes.getNodes().size()
+                || !command.nodes().stream().allMatch(nodes::isCurrent)) {
+            return ReleaseRemovals.Outcome.NODES_CHANGED;
+        }
+        if (bindingRecords.hasRecord(command.tableId(), command.throughIndex())) {
+            return ReleaseRemovals.Outcome.BINDINGS_RETAINED;
+        }
+        removals.releaseRemovals(command.tableId(), command.throughIndex(), command.barrierIndex());
+        return ReleaseRemovals.Outcome.RELEASED;
     }
 
     private ReadPurgeScope.Scope readScope(TableId tableId) {

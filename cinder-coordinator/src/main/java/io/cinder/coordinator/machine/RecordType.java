@@ -38,7 +38,8 @@ public enum RecordType {
     BACKUP_JOB(91, KeyValueStore.Keyspace.STATE),
     BACKUP_TASK_RESULT(92, KeyValueStore.Keyspace.STATE),
     BACKUP_JOB_STATUS(93, KeyValueStore.Keyspace.STATE),
-    RESTORED_LABELS(94, KeyValueStore.Keyspace.STATE);
+    RESTORED_LABELS(94, KeyValueStore.Keyspace.STATE),
+    REMOVAL_RELEASE(95, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

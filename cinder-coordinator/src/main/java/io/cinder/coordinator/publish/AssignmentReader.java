@@ -4,6 +4,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.catalog.TabletVersions;
+import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRegistry;
@@ -37,6 +38,7 @@ public final class AssignmentReader {
     private final TabletDirectory tablets;
     private final TabletVersions versions;
     private final BindingRecords bindingRecords;
+    private final RowRemovals removals;
     private final int pageSize;
 
     public AssignmentReader(
@@ -46,6 +48,7 @@ public final class AssignmentReader {
             TabletDirectory tablets,
             TabletVersions versions,
             BindingRecords bindingRecords,
+            RowRemovals removals,
             int pageSize) {
         this.store = store;
         this.nodes = nodes;
@@ -53,6 +56,7 @@ public final class AssignmentReader {
         this.tablets = tablets;
         this.versions = versions;
         this.bindingRecords = bindingRecords;
+        this.removals = removals;
         this.pageSize = pageSize;
     }
 
@@ -104,7 +108,8 @@ public final class AssignmentReader {
                 commits.commits(),
                 sharedVersions,
                 commits.nextCursor(),
-                remaining.hasNext() ? remaining.next().getId() : null);
+                remaining.hasNext() ? remaining.next().getId() : null,
+                removals.getMinCheckpointPositions());
     }
 
     private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {

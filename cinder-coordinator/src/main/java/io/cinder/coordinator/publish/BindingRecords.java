@@ -14,6 +14,7 @@ import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.publish.VersionBinding;
@@ -87,6 +88,20 @@ public final class BindingRecords {
                 sequenceNumber, new BindingRecord(sequenceNumber, store.getLogIndex(), transactionId, bindings));
         markRetained(sequenceNumber);
         feed.addCommit(new PackedCommit(transactionId, bindings, placements));
+    }
+
+    /// Returns whether a commit to the table through `logIndex` still has its record.
+    public boolean hasRecord(TableId tableId, long logIndex) {
+        var found = new AtomicBoolean();
+        scanRecords(0, record -> {
+            found.set(record.commitIndex() <= logIndex
+                    && record.bindings().stream()
+                            .flatMap(binding ->
+                                    tablets.findTablet(binding.manifest().tabletId()).stream())
+                            .anyMatch(tablet -> tablet.getTableDescriptor().id().equals(tableId)));
+            return !found.get() && record.commitIndex() <= logIndex;
+        });
+        return found.get();
     }
 
     /// Visits the retained records from `fromSequenceNumber` on, in commit order, until `visitor` returns false.

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
@@ -124,6 +125,25 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             database.flush(flushOptions, columnFamilies);
         } catch (RocksDBException failure) {
             throw translateFailure("flush", WORKING_DIRECTORY, failure);
+        }
+    }
+
+    @Override
+    public Runnable createErasureTask() {
+        drainWriteBuffer(Keyspace.STATE);
+        return this::compactState;
+    }
+
+    private synchronized void compactState() {
+        if (database == null) {
+            return;
+        }
+        try (var compaction = new CompactRangeOptions()) {
+            // A file that is only moved to the last level would keep its deleted values.
+            compaction.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+            database.compactRange(getColumnFamily(Keyspace.STATE), null, null, compaction);
+        } catch (RocksDBException failure) {
+            throw translateFailure("compact", WORKING_DIRECTORY, failure);
         }
     }
 

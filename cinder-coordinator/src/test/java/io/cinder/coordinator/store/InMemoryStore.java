@@ -85,6 +85,11 @@ public final class InMemoryStore implements CheckpointStore {
     public void flushChanges() {}
 
     @Override
+    public Runnable createErasureTask() {
+        return () -> {};
+    }
+
+    @Override
     public void createCheckpoint(String directory) {
         List<Mutation> entries = new ArrayList<>();
         keyspaces.forEach(

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import io.cinder.coordinator.store.KeyValueStore.Mutation;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,6 +51,26 @@ class RocksDbStoreTest {
         putKeys(Keyspace.STATE, 6);
         store.writeBatch(List.of(new Mutation(Keyspace.HISTORY, new byte[] {7}, null)));
         assertThat(scanKeys(Keyspace.HISTORY, 5, 250)).containsExactly(5, 200);
+    }
+
+    @Test
+    void omitsDeletedValueFromCheckpointsOnlyAfterErasure() throws IOException {
+        byte[] key = {1};
+        store.writeBatch(List.of(new Mutation(Keyspace.STATE, key, "ann@example.org".getBytes(UTF_8))));
+        putKeys(Keyspace.STATE, 2);
+        store.createCheckpoint("checkpoint");
+        assertThat(findCheckpointFile(".sst"))
+                .content(StandardCharsets.ISO_8859_1)
+                .contains("ann@example.org");
+        MoreFiles.deleteRecursively(directory.resolve("checkpoint"));
+        store.writeBatch(List.of(new Mutation(Keyspace.STATE, key, null)));
+
+        store.createErasureTask().run();
+
+        store.createCheckpoint("checkpoint");
+        assertThat(MoreFiles.listFiles(directory.resolve("checkpoint")))
+                .allSatisfy(file ->
+                        assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain("ann@example.org"));
     }
 
     @ParameterizedTest

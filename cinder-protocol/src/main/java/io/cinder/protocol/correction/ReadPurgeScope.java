@@ -23,5 +23,17 @@ public record ReadPurgeScope(TableId tableId) implements LinearizableRead<ReadPu
             long minSnapshotIndex,
             TransactionSet closedTransactions,
             List<TransactionId> openTransactionIds,
-            boolean hasDroppedPartitions) {}
+            boolean hasDroppedPartitions) {
+        Scope withLogIndex(long newLogIndex) {
+            return new Scope(
+                    tableId,
+                    epoch,
+                    newLogIndex,
+                    removals,
+                    minSnapshotIndex,
+                    closedTransactions,
+                    openTransactionIds,
+                    hasDroppedPartitions);
+        }
+    }
 }

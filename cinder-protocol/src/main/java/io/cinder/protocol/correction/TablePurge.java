@@ -1,5 +1,6 @@
 package io.cinder.protocol.correction;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -7,7 +8,9 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.node.NodeContext;
 import java.time.Duration;
@@ -22,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 /// Drives one `ADMIN PURGE TABLE` on the event loop. It keeps no durable state, and can be repeated after any failure.
 ///
 /// Replicas copy merges and repairs from each other, so one that has erased its rows can receive them again. The purge
-/// therefore ends only when a pass has found no row on any node, and the next has released the old files and found
-/// none either.
+/// therefore has erased them only when a pass has found no row on any node, and the next has released the old files and
+/// found
+/// none either. The coordinators then release the removals, and erase their conditions.
 public final class TablePurge {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -47,8 +51,9 @@ public final class TablePurge {
         return node.coordinator()
                 .call(new PurgeHistory(new UUID(random.nextLong(), random.nextLong()), tableId), REQUEST_TIMEOUT)
                 .thenCompose(_ -> readScope())
-                .thenCompose(scope ->
-                        runPasses(scope, /* releasesFiles= */ false).thenApply(_ -> scope.openTransactionIds()));
+                .thenCompose(scope -> runPasses(scope, List.of())
+                        .thenCompose(this::eraseOnCoordinators)
+                        .thenApply(_ -> scope.openTransactionIds()));
     }
 
     /// Any thread may call this.
@@ -73,20 +78,86 @@ public final class TablePurge {
                 });
     }
 
-    private CompletableFuture<Void> runPasses(ReadPurgeScope.Scope scope, boolean releasesFiles) {
+    /// Returns a log index at which the removals are released.
+    ///
+    /// @param cleanNodes the nodes before the previous pass, if that found no row; otherwise none
+    private CompletableFuture<Long> runPasses(ReadPurgeScope.Scope scope, List<NodeIncarnation> cleanNodes) {
+        List<NodeIncarnation> nodes = Lists.transform(listNodes(), NodeDescriptor::incarnation);
+        boolean releasesFiles = !cleanNodes.isEmpty();
+        return runPass(scope, releasesFiles, /* onlyCheckpoints= */ false)
+                .thenCompose(isClean -> isClean && releasesFiles
+                        ? releaseRemovals(scope, cleanNodes)
+                        : waitForNextPoll().thenCompose(_ -> runPasses(scope, isClean ? nodes : List.of())));
+    }
+
+    /// Returns whether no node has found a removed row.
+    private CompletableFuture<Boolean> runPass(
+            ReadPurgeScope.Scope scope, boolean releasesFiles, boolean onlyCheckpoints) {
         return node.metadata().takeSnapshot(List.of(), REQUEST_TIMEOUT).thenCompose(_ -> {
-            var request = new PollPurgePass(node.environment().random().nextLong(), scope, releasesFiles);
-            List<CompletableFuture<Boolean>> erasures = node.metadata().getCachedNodes().stream()
-                    .filter(peer -> peer.membership() != NodeMembership.REMOVED)
+            var request =
+                    new PollPurgePass(node.environment().random().nextLong(), scope, releasesFiles, onlyCheckpoints);
+            List<CompletableFuture<Boolean>> erasures = listNodes().stream()
                     .map(peer -> pollNode(peer.getId(), request, /* hasFailed= */ false))
                     .toList();
-            return Futures.allOf(erasures).thenCompose(_ -> {
-                boolean isClean = erasures.stream().noneMatch(CompletableFuture::resultNow);
-                return isClean && releasesFiles
-                        ? CompletableFuture.allOf()
-                        : waitForNextPoll().thenCompose(_ -> runPasses(scope, isClean));
-            });
+            return Futures.allOf(erasures).thenApply(_ -> erasures.stream().noneMatch(CompletableFuture::resultNow));
         });
+    }
+
+    private List<NodeDescriptor> listNodes() {
+        return node.metadata().getCachedNodes().stream()
+                .filter(peer -> peer.membership() != NodeMembership.REMOVED)
+                .toList();
+    }
+
+    private CompletableFuture<Long> releaseRemovals(ReadPurgeScope.Scope scope, List<NodeIncarnation> cleanNodes) {
+        if (scope.removals().isEmpty()) {
+            return CompletableFuture.completedFuture(scope.logIndex());
+        }
+        return node.coordinator().call(new AppendBarrier(), REQUEST_TIMEOUT).thenCompose(barrier -> {
+            var release =
+                    new ReleaseRemovals(tableId, scope.minSnapshotIndex(), barrier.logIndex(), List.copyOf(cleanNodes));
+            return runPass(
+                            scope.withLogIndex(barrier.logIndex()),
+                            /* releasesFiles= */ false,
+                            /* onlyCheckpoints= */ true)
+                    .thenCompose(_ -> sendRelease(scope, release));
+        });
+    }
+
+    private CompletableFuture<Long> sendRelease(ReadPurgeScope.Scope scope, ReleaseRemovals release) {
+        setRemainingWork("coordinator", "releasing the removals");
+        return node.coordinator().call(release, REQUEST_TIMEOUT).thenCompose(response -> switch (response.outcome()) {
+            case RELEASED -> CompletableFuture.completedFuture(response.logIndex());
+            case NODES_CHANGED -> waitForNextPoll().thenCompose(_ -> runPasses(scope, List.of()));
+            case BINDINGS_RETAINED -> waitForNextPoll().thenCompose(_ -> sendRelease(scope, release));
+        });
+    }
+
+    /// All must have finished in one round, because one that has can still receive the checkpoint of another.
+    private CompletableFuture<Void> eraseOnCoordinators(long logIndex) {
+        setRemainingWork("coordinator", null);
+        return node.coordinator().call(new ListCoordinators(), REQUEST_TIMEOUT).thenCompose(members -> {
+            List<CompletableFuture<Boolean>> erasures = members.coordinators().stream()
+                    .map(member -> pollCoordinator(member, logIndex))
+                    .toList();
+            return Futures.allOf(erasures)
+                    .thenCompose(_ -> erasures.stream().allMatch(CompletableFuture::resultNow)
+                            ? CompletableFuture.allOf()
+                            : waitForNextPoll().thenCompose(_ -> eraseOnCoordinators(logIndex)));
+        });
+    }
+
+    private CompletableFuture<Boolean> pollCoordinator(ListCoordinators.CoordinatorStatus member, long logIndex) {
+        return node.rpc()
+                .call(member.address(), new EraseCoordinatorHistory(logIndex), REQUEST_TIMEOUT)
+                .handle((response, failure) -> {
+                    boolean isErased = failure == null && response.isErased();
+                    String work = failure == null
+                            ? "rewriting its log and store"
+                            : CinderException.from(failure).getMessage();
+                    setRemainingWork(member.name(), isErased ? null : work);
+                    return isErased;
+                });
     }
 
     /// Returns whether the node may have held removed rows during the pass, which is unknown after a failure.

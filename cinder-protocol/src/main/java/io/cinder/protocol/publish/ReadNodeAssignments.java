@@ -1,6 +1,7 @@
 package io.cinder.protocol.publish;
 
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -23,6 +24,8 @@ public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
     ///     The node discards its later versions, whose numbers are assigned again. Empty if `dataEpoch` is current.
     /// @param nextCursor continues `retainedCommits` with [ReadBindingRecords], unless it is 0
     /// @param nextTabletId continues `assignments` with [ReadAssignmentPage], unless it is null
+    /// @param minCheckpointPositions a starting node discards a table's rows from each disk whose
+    ///     checkpoint precedes this cluster epoch and log index, because a purge has erased some of them
     public record Response(
             long logIndex,
             List<TableDescriptor> tables,
@@ -30,7 +33,8 @@ public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
             List<PublishEvent.TransactionCommitted> retainedCommits,
             Map<TabletId, Long> sharedVersions,
             long nextCursor,
-            @Nullable TabletId nextTabletId) {
+            @Nullable TabletId nextTabletId,
+            Map<TableId, Long> minCheckpointPositions) {
         /// Returns this response with the assignments of the next page.
         public Response addPage(Response page) {
             var allSharedVersions = new LinkedHashMap<>(sharedVersions);
@@ -45,7 +49,8 @@ public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
                     retainedCommits,
                     allSharedVersions,
                     nextCursor,
-                    page.nextTabletId);
+                    page.nextTabletId,
+                    minCheckpointPositions);
         }
     }
 }

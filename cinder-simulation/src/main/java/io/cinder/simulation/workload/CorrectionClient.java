@@ -22,6 +22,7 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.query.plan.RowPredicates;
 import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.testkit.Simulation;
@@ -79,7 +80,7 @@ final class CorrectionClient {
             case 1, 2 -> deleteRows(random.nextInt(MAX_ROW_COUNT));
             case 3 -> new RetryingPush(cluster, table.model(), cluster.drawElement(payloads)).start();
             case 4 -> deletes.isEmpty() ? pushPayload() : repeatDelete(cluster.drawElement(deletes));
-            case 5 -> startPurge(PURGE_TIMEOUT);
+            case 5 -> startPurge(cluster.drawElement(cluster.getNodes()), PURGE_TIMEOUT);
             case 10 -> unrestoredBackup == null ? startBackup() : restoreBackup(unrestoredBackup);
             default -> pushPayload();
         };
@@ -140,7 +141,7 @@ final class CorrectionClient {
         }
     }
 
-    private CompletableFuture<?> pushPayload() {
+    CompletableFuture<?> pushPayload() {
         // Labels are unique in the database, so these IDs are above those of all other tables.
         var payload = new Payload(
                 1_000_000_000L * (1 + table.id().value() % 1_000_003) + 2L * payloads.size(),
@@ -167,7 +168,7 @@ final class CorrectionClient {
                 .thenCompose(load -> cluster.callLeader(new RevertLoads(cluster.createRequestId(), List.of(load))));
     }
 
-    private CompletableFuture<?> deleteRows(int rowIndex) {
+    CompletableFuture<?> deleteRows(int rowIndex) {
         addState(states.getLast().stream().filter(row -> row.rowIndex() != rowIndex));
         Expression condition = new ExpressionBinder(ZoneOffset.UTC, Instant.EPOCH, ExpressionBinder.Mode.QUERY)
                 .bindCall(
@@ -228,11 +229,17 @@ final class CorrectionClient {
 
     /// Purges the table without faults, after which replicas must store exactly its remaining rows.
     Optional<String> findUnerasedRows() {
-        Simulation simulation = cluster.getSimulation();
-        if (!simulation.await(startPurge(PURGE_TIMEOUT.multipliedBy(10)))) {
+        if (!cluster.getSimulation()
+                .await(startPurge(cluster.drawElement(cluster.getNodes()), PURGE_TIMEOUT.multipliedBy(10)))) {
             return Optional.of("The purge of table=%s has not finished"
                     .formatted(table.model().getName()));
         }
+        return readStoredRows();
+    }
+
+    /// Requires that each replica stores exactly the remaining rows, and returns why one could not be read.
+    Optional<String> readStoredRows() {
+        Simulation simulation = cluster.getSimulation();
         return IntStream.range(0, TableAdministrator.REPLICA_COUNT)
                 .mapToObj(replicaNumber -> simulation.await(new TableRead(
                                 cluster,
@@ -248,11 +255,11 @@ final class CorrectionClient {
     }
 
     /// Returns whether the purge has finished within `timeout`, which any fault can prevent.
-    private CompletableFuture<Boolean> startPurge(Duration timeout) {
+    CompletableFuture<Boolean> startPurge(SimulatedNode driver, Duration timeout) {
         var finished = new CompletableFuture<Boolean>();
         cluster.getClientScheduler().schedule(timeout, () -> finished.complete(false));
         Futures.addCallback(
-                cluster.drawElement(cluster.getNodes()).submitRequest(node -> {
+                driver.submitRequest(node -> {
                     var purge = new TablePurge(node.context(), table.id());
                     node.context().environment().scheduler().schedule(timeout, purge::cancel);
                     return purge.purgeTable();

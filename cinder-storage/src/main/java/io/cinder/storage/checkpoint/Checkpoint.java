@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /// @param nextFileNumber exceeds the number of every file that this checkpoint refers to
 /// @param logPosition the segment log continues here
 /// @param lastOrphanedFileNumber the files through this number are [OrphanedFiles]
+/// @param appliedIndex the node had applied the coordinators' log through this index
 record Checkpoint(
         int epoch,
         long nextFileNumber,
         LogPosition logPosition,
         List<ReplicaEntry> replicas,
         List<PendingEntry> pendingSegments,
-        long lastOrphanedFileNumber) {
+        long lastOrphanedFileNumber,
+        long appliedIndex) {
     private static final RecordCodec<Checkpoint> CODEC = RecordCodec.of(Checkpoint.class);
 
     static MirroredFile<Checkpoint> getFile(Disk disk) {

@@ -107,13 +107,19 @@ public final class Checkpointer {
         });
     }
 
+    /// Like [#makeStateDurable], for all disks, and also if only the applied index has changed.
+    public CompletableFuture<Void> recordAppliedIndex() {
+        diskCheckpointers.forEach(DiskCheckpointer::forceNextWrite);
+        return makeStateDurable(segments.getDisks());
+    }
+
     /// Writes the checkpoint of `disk` again at the next interval, if one of its copies has been deleted.
     public CompletableFuture<Void> restoreDeletedCheckpoint(StorageDisk disk) {
         DiskCheckpointer checkpointer = getDiskCheckpointer(disk);
         return disk.submitTask(WorkClass.LOG_IO, checkpointer.getFile()::hasMissingCopy)
                 .thenAccept(isMissing -> {
                     if (isMissing) {
-                        checkpointer.markFileDeleted();
+                        checkpointer.forceNextWrite();
                     }
                 });
     }
@@ -135,7 +141,7 @@ public final class Checkpointer {
 
     private CompletableFuture<Void> writeRound(Round round, Collection<StorageDisk> disks) {
         return Futures.allOf(disks.stream()
-                .map(disk -> getDiskCheckpointer(disk).writeCheckpoint(() -> completeRound(disk, round)))
+                .map(disk -> getDiskCheckpointer(disk).writeCheckpoint(appliedIndex, () -> completeRound(disk, round)))
                 .toList());
     }
 

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /// Writes the checkpoints of one disk, then deletes the files that they no longer need. It belongs to the event loop,
 /// where its work follows the changed tablets and the active files.
@@ -44,7 +45,7 @@ final class DiskCheckpointer {
 
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
     private long durableChangeCount = -1;
-    private long deletionCount;
+    private long forcedWriteCount;
     private long intervalStartNanos;
     private boolean failing;
 
@@ -68,8 +69,8 @@ final class DiskCheckpointer {
     }
 
     /// Makes the next checkpoint write its file even if no segment has changed.
-    void markFileDeleted() {
-        deletionCount++;
+    void forceNextWrite() {
+        forcedWriteCount++;
     }
 
     boolean isFailing() {
@@ -83,20 +84,21 @@ final class DiskCheckpointer {
 
     /// Writes a checkpoint after any running one, and runs `onDurable` if that succeeds. A failure is reported, and
     /// completes the result normally.
-    CompletableFuture<Void> writeCheckpoint(Runnable onDurable) {
-        runningCheckpoint = runningCheckpoint.thenCompose(_ -> startCheckpoint(onDurable));
+    CompletableFuture<Void> writeCheckpoint(LongSupplier appliedIndex, Runnable onDurable) {
+        runningCheckpoint = runningCheckpoint.thenCompose(_ -> startCheckpoint(appliedIndex.getAsLong(), onDurable));
         return runningCheckpoint;
     }
 
-    private CompletableFuture<Void> startCheckpoint(Runnable onDurable) {
+    private CompletableFuture<Void> startCheckpoint(long appliedIndex, Runnable onDurable) {
         orphanedFiles.releaseFilesIfReplaced();
         intervalStartNanos = scheduler.getNanoTime();
-        long changeCount = disk.getFileTable().getChangeCount() + deletionCount;
+        long changeCount = disk.getFileTable().getChangeCount() + forcedWriteCount;
         List<DataFile> activeFiles = disk.getFileTable().listActiveFiles();
         List<DataFile> unusedFiles =
                 activeFiles.stream().filter(DataFile::isUnused).toList();
-        CompletableFuture<?> written =
-                changeCount == durableChangeCount ? CompletableFuture.completedFuture(null) : writeState(activeFiles);
+        CompletableFuture<?> written = changeCount == durableChangeCount
+                ? CompletableFuture.completedFuture(null)
+                : writeState(appliedIndex, activeFiles);
         return written.thenCompose(_ -> {
                     durableChangeCount = changeCount;
                     onDurable.run();
@@ -111,7 +113,7 @@ final class DiskCheckpointer {
                 });
     }
 
-    private CompletableFuture<?> writeState(List<DataFile> activeFiles) {
+    private CompletableFuture<?> writeState(long appliedIndex, List<DataFile> activeFiles) {
         disk.getFileTable().takeChangedTabletIds().forEach(this::captureReplica);
         List<LoggedSegment> pendingSegments = pending.listSegments(disk);
         long nextFileNumber = disk.getDirectory().getNextFileNumber();
@@ -134,7 +136,8 @@ final class DiskCheckpointer {
                     logPosition,
                     List.copyOf(entries.values()),
                     Lists.transform(pendingSegments, Checkpoint.PendingEntry::of),
-                    lastOrphanedFileNumber));
+                    lastOrphanedFileNumber,
+                    appliedIndex));
             return logPosition;
         });
     }

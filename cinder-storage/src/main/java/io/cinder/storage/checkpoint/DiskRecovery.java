@@ -39,7 +39,7 @@ record DiskRecovery(
         directory.open(recovered.map(Checkpoint::nextFileNumber).orElse(1L));
         long nextFileNumber = directory.getNextFileNumber();
         Checkpoint checkpoint = recovered.orElseGet(() -> new Checkpoint(
-                currentEpoch, nextFileNumber, LogPosition.atStartOf(0), List.of(), List.of(), nextFileNumber - 1));
+                currentEpoch, nextFileNumber, LogPosition.atStartOf(0), List.of(), List.of(), nextFileNumber - 1, 0));
         return new DiskRecovery(
                 disk,
                 checkpoint,
@@ -54,7 +54,7 @@ record DiskRecovery(
     /// Fills the stores on the event loop, and puts the disk online.
     void restoreState(ReplicaStore replicas, PendingStore pending) {
         disk.getMonitor().updateSpace(space);
-        disk.markRecovered(checkpoint.epoch());
+        disk.markRecovered(checkpoint.epoch(), checkpoint.appliedIndex());
         for (Checkpoint.ReplicaEntry entry : checkpoint.replicas()) {
             Replica replica = replicas.getOrCreateReplica(entry.tabletId(), entry.tableId());
             for (Checkpoint.RowsetEntry rowset : entry.rowsets()) {

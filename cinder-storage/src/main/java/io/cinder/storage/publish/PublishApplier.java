@@ -20,6 +20,7 @@ final class PublishApplier implements PublishSubscriber.Applier {
     private final int epoch;
     private final ReplicaStore replicas;
     private final PendingStore pending;
+    private boolean hasAssignments;
 
     PublishApplier(NodeId nodeId, int epoch, ReplicaStore replicas, PendingStore pending) {
         this.nodeId = nodeId;
@@ -74,6 +75,10 @@ final class PublishApplier implements PublishSubscriber.Applier {
                 .toList());
         response.sharedVersions()
                 .forEach((tabletId, version) -> replicas.discardVersionsAfter(tabletId, version, epoch));
+        if (!hasAssignments) {
+            replicas.discardPurgedRowsets(response.minCheckpointPositions());
+            hasAssignments = true;
+        }
         response.tables().forEach(replicas::updateTable);
         response.assignments().forEach(assignment -> replicas.assignReplica(assignment, nodeId));
         response.retainedCommits().forEach(this::applyEvent);

@@ -4,6 +4,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.correction.PollPurgePass;
 import io.cinder.protocol.correction.ReadPurgeScope;
+import io.cinder.storage.checkpoint.Checkpointer;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.replica.PendingPart;
 import io.cinder.storage.replica.PendingStore;
@@ -43,17 +44,24 @@ public final class PurgeService {
     private final SegmentStore segments;
     private final ReplicaStore replicas;
     private final PendingStore pending;
+    private final Checkpointer checkpointer;
     private final LongSupplier appliedIndex;
     private final ReplicaEraser eraser;
     private final SequencedMap<Long, Pass> passes = new LinkedHashMap<>();
     private CompletableFuture<?> runningErasure = CompletableFuture.allOf();
 
     /// @param appliedIndex supplies the log index through which publish events are applied
-    public PurgeService(int epoch, PendingStore pending, LongSupplier appliedIndex, ReplicaEraser eraser) {
+    public PurgeService(
+            int epoch,
+            PendingStore pending,
+            Checkpointer checkpointer,
+            LongSupplier appliedIndex,
+            ReplicaEraser eraser) {
         this.epoch = epoch;
         this.segments = eraser.segments();
         this.replicas = eraser.replicas();
         this.pending = pending;
+        this.checkpointer = checkpointer;
         this.appliedIndex = appliedIndex;
         this.eraser = eraser;
     }
@@ -89,7 +97,10 @@ public final class PurgeService {
 
     private @Nullable String startPass(Pass pass, PollPurgePass request) {
         String obstacle = findUncheckableData(request.scope());
-        if (obstacle == null) {
+        if (obstacle == null && request.onlyCheckpoints()) {
+            pass.phase = Phase.FINISHED;
+            pass.step = checkpointer.recordAppliedIndex();
+        } else if (obstacle == null) {
             pass.phase = request.releasesFiles() ? Phase.RELEASING_FILES : Phase.ERASING;
             if (request.releasesFiles()) {
                 pass.step = Futures.allOf(segments.getDisks().stream()

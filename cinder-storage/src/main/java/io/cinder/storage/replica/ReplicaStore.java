@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -183,6 +184,19 @@ public final class ReplicaStore {
                     () -> replica.discardVersionsAfter(
                             lastVersion, rowset -> segments.getDisk(rowset).getRecoveredEpoch() != epoch));
             maskUnavailableRowsets(List.of(replica));
+        }
+    }
+
+    /// Discards the recovered rowsets of each disk whose checkpoint precedes the position of their table.
+    public void discardPurgedRowsets(Map<TableId, Long> minCheckpointPositions) {
+        for (Replica replica : replicas.values()) {
+            long minPosition = minCheckpointPositions.getOrDefault(replica.getTableId(), 0L);
+            Predicate<Rowset> isOutdated = rowset -> segments.getDisk(rowset).getRecoveredPosition() < minPosition;
+            if (replica.getRetainedRowsets().stream().anyMatch(isOutdated)) {
+                LOG.warn("Discarding the rows of tabletId={} on a disk from before a purge", replica.getTabletId());
+                changeRowsets(replica, () -> replica.discardVersionsAfter(0, isOutdated));
+                maskUnavailableRowsets(List.of(replica));
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import io.cinder.storage.file.FileTable;
 import io.cinder.storage.file.FooterCache;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.log.SegmentLog;
+import io.cinder.storage.segment.SnapshotPositions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class StorageDisk {
     private final Set<Cancellable> runningTasks = new LinkedHashSet<>();
     private State state = State.UNRECOVERED;
     private int recoveredEpoch;
+    private long recoveredIndex;
 
     StorageDisk(
             int index,
@@ -105,6 +107,11 @@ public final class StorageDisk {
         return recoveredEpoch;
     }
 
+    /// Returns which of the [SnapshotPositions] the node had reached at the checkpoint with which it started.
+    public long getRecoveredPosition() {
+        return SnapshotPositions.computePosition(recoveredEpoch, recoveredIndex);
+    }
+
     public SegmentFileWriter createWriter() {
         return directory.createWriter();
     }
@@ -125,7 +132,8 @@ public final class StorageDisk {
         return result;
     }
 
-    public void markRecovered(int epoch) {
+    public void markRecovered(int epoch, long appliedIndex) {
+        recoveredIndex = appliedIndex;
         recoveredEpoch = epoch;
         state = State.ONLINE;
     }

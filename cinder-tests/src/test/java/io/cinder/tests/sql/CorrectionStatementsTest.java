@@ -127,12 +127,13 @@ class CorrectionStatementsTest {
                                 .withHeader("max_filter_ratio", "0.5"))
                 .requireSuccess("The push");
         OffsetDateTime time = OffsetDateTime.now(ZoneOffset.UTC);
-        executeSql("DELETE FROM sales WHERE id = 2");
+        executeSql("ALTER TABLE sales ADD COLUMN region INT");
+        executeSql("DELETE FROM sales WHERE region IS NULL AND email = '" + secret + "'");
         executeSql("REVERT LOAD WHERE LABEL = 'reverted'");
         assertThat(cluster.sendRequest(0, RawRequest.ofGet("/api/" + database + "/rejected_rows?label=rejected"))
                         .body())
                 .contains(secret);
-        assertThat(cluster.findFilesContaining(secret)).contains("data", "rejected-rows");
+        assertThat(cluster.findFilesContaining(secret)).contains("data", "rejected-rows", "coordinator");
 
         assertThat(executeSql("ADMIN PURGE TABLE sales")).contains("affectedRows");
 
@@ -140,6 +141,7 @@ class CorrectionStatementsTest {
         assertThat(readIds("sales")).containsExactly("3", "5");
         assertThat(executeSql("SELECT * FROM sales FOR TIME AS OF '" + time + "'"))
                 .contains("purged");
+        assertThat(executeSql("ALTER TABLE sales DROP COLUMN region")).contains("affectedRows");
     }
 
     @Test
