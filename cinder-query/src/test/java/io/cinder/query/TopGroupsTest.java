@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /// Each of three nodes has one row of every group.
 class TopGroupsTest {
-    private static final int NODE_COUNT = 3;
+    private static final int REPLICA_COUNT = 3;
     private static final int GROUP_COUNT = 20_000;
-    private static final long ROW_COUNT = (long) NODE_COUNT * GROUP_COUNT;
+    private static final long ROW_COUNT = (long) REPLICA_COUNT * GROUP_COUNT;
     private static final String QUERY =
             "SELECT name, COUNT(*), SUM(amount) total FROM t GROUP BY name ORDER BY total DESC, name LIMIT 3";
 
@@ -54,7 +54,7 @@ class TopGroupsTest {
             if (group == 9_000) {
                 return 40;
             }
-            return group % NODE_COUNT == node ? Math.max(50, 100 - group) : 0;
+            return group % REPLICA_COUNT == node ? Math.max(50, 100 - group) : 0;
         });
 
         assertThat(cluster.queryRows(QUERY)).containsExactly("g9000|3|120", "NULL|3|100", "g1|3|99");
@@ -79,7 +79,7 @@ class TopGroupsTest {
         cluster.tables.createTable(
                 "CREATE TABLE t (day DATE, name STRING, amount BIGINT) DUPLICATE KEY (day) PARTITION BY date_trunc('day', day) DISTRIBUTED BY HASH (day) BUCKETS 1");
         List<List<Object>> rows = new ArrayList<>();
-        for (int node = 0; node < NODE_COUNT; node++) {
+        for (int node = 0; node < REPLICA_COUNT; node++) {
             for (int group = 0; group < GROUP_COUNT; group++) {
                 rows.add(Arrays.asList(
                         LocalDate.ofEpochDay(node),

@@ -12,6 +12,9 @@ final class HashIndex {
     /// An index that fits the L2 cache grows fourfold, which moves a third as many entries as doubling.
     private static final int MAX_FAST_GROWTH_SLOT_COUNT = 1 << 14;
 
+    /// An index of this size still fits the L1 cache after its growth.
+    private static final int MAX_SPARSE_SLOT_COUNT = 1 << 10;
+
     private final MemoryAccount memory;
 
     /// A hash in the high half and the entry index plus one in the low half; 0 if empty.
@@ -39,12 +42,12 @@ final class HashIndex {
         return slot;
     }
 
-    /// Returns the entry in the first slot of a search for `hash`, or [#ABSENT] if it has another hash. No branch
-    /// depends on the slot, so the cache misses of consecutive calls overlap.
-    int peekEntry(int hash) {
-        long content = slots[hash & (slots.length - 1)];
-        long matchMask = (((content >>> Integer.SIZE) ^ Integer.toUnsignedLong(hash)) - 1) >> 63;
-        return (int) (content & matchMask) - 1;
+    /// Replaces each of the first `count` hashes by the entry in its first slot, or by [#ABSENT] if that is empty. The
+    /// loop is short and has no branch, so many of its cache misses overlap.
+    void peekEntries(int[] hashes, int count) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = (int) slots[hashes[index] & (slots.length - 1)] - 1;
+        }
     }
 
     /// Returns [#ABSENT] for an empty slot.
@@ -55,7 +58,8 @@ final class HashIndex {
     /// Fills an empty slot, and returns the index of the new entry.
     int addEntry(int slot, int hash) {
         slots[slot] = ((long) hash << Integer.SIZE) | ++entryCount;
-        if (2 * entryCount > slots.length) {
+        // A small index stays sparse, so that most searches end at their first slot.
+        if ((slots.length <= MAX_SPARSE_SLOT_COUNT ? 8 : 2) * entryCount > slots.length) {
             growSlots();
         }
         return entryCount - 1;

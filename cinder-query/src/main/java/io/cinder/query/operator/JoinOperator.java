@@ -30,10 +30,11 @@ final class JoinOperator implements Operator {
     private final int[] leftMatches = new int[BATCH_ROW_COUNT];
     private final int[] rightMatches = new int[BATCH_ROW_COUNT];
 
-    /// The right rows of each group form a linked list.
+    /// The right rows of each group form a linked list. Element 0 is for [HashIndex#ABSENT].
     private int[] firstRows = new int[0];
     private int[] nextRows = new int[0];
 
+    private boolean hasRepeatedKeys;
     private boolean isBuilt;
     private boolean isLeftFinished;
     private Operator output = EMPTY;
@@ -82,13 +83,14 @@ final class JoinOperator implements Operator {
             rightRows.appendBatch(batch);
         }
         int[] groups = groupsByRow.build().toArray();
-        firstRows = new int[rightGroups.getGroupCount()];
+        firstRows = new int[rightGroups.getGroupCount() + 1];
         nextRows = new int[groups.length];
         Arrays.fill(firstRows, NO_ROW);
         for (int row = groups.length - 1; row >= 0; row--) {
             if (groups[row] != HashIndex.ABSENT) {
-                nextRows[row] = firstRows[groups[row]];
-                firstRows[groups[row]] = row;
+                nextRows[row] = firstRows[groups[row] + 1];
+                firstRows[groups[row] + 1] = row;
+                hasRepeatedKeys |= nextRows[row] != NO_ROW;
             }
         }
     }
@@ -135,24 +137,24 @@ final class JoinOperator implements Operator {
         private final ColumnBatch batch;
         private final BitSet matchedRows = new BitSet();
 
-        /// For each left row, the next right row to pair it with.
-        private final int[] candidates;
+        private final int[] groups;
+
+        /// The next right row to pair with the left row at `position`, unless that is its first.
+        private int nextRightRow = NO_ROW;
+
         private int position;
         private boolean isFinished;
 
         Probe(ColumnBatch batch) {
             this.batch = batch;
-            int[] groups = rightGroups.findGroups(Evaluator.projectBatch(leftKeys, batch));
-            candidates = new int[batch.getRowCount()];
-            for (int row = 0; row < candidates.length; row++) {
-                candidates[row] = groups[row] == HashIndex.ABSENT ? NO_ROW : firstRows[groups[row]];
-            }
+            groups = rightGroups.findGroups(Evaluator.projectBatch(leftKeys, batch));
         }
 
         @Override
         public @Nullable ColumnBatch readBatch() {
-            if (position < candidates.length) {
-                return readMatches();
+            if (position < batch.getRowCount()) {
+                int count = hasRepeatedKeys ? findMatches() : findUniqueMatches();
+                return filterPairs(Arrays.copyOf(leftMatches, count), Arrays.copyOf(rightMatches, count));
             }
             if (isFinished || !plan.keepsLeft()) {
                 return null;
@@ -162,20 +164,32 @@ final class JoinOperator implements Operator {
             return combineColumns(Vectors.gatherRows(batch, rows), createNulls(plan.right(), rows.length));
         }
 
-        private ColumnBatch readMatches() {
-
+        private int findMatches() {
             int count = 0;
-            while (position < candidates.length && count < BATCH_ROW_COUNT) {
-                int rightRow = candidates[position];
-                if (rightRow == NO_ROW) {
-                    position++;
-                } else {
+            while (position < batch.getRowCount() && count < BATCH_ROW_COUNT) {
+                int rightRow = nextRightRow == NO_ROW ? firstRows[groups[position] + 1] : nextRightRow;
+                if (rightRow != NO_ROW) {
                     leftMatches[count] = position;
                     rightMatches[count++] = rightRow;
-                    candidates[position] = nextRows[rightRow];
+                    nextRightRow = nextRows[rightRow];
                 }
+                position += nextRightRow == NO_ROW ? 1 : 0;
             }
-            return filterPairs(Arrays.copyOf(leftMatches, count), Arrays.copyOf(rightMatches, count));
+            return count;
+        }
+
+        /// Has no branch on whether a row matches, which a filtered dimension makes unpredictable.
+        private int findUniqueMatches() {
+            int end = Math.min(batch.getRowCount(), position + BATCH_ROW_COUNT);
+            int count = 0;
+            for (int row = position; row < end; row++) {
+                int rightRow = firstRows[groups[row] + 1];
+                leftMatches[count] = row;
+                rightMatches[count] = rightRow;
+                count += ~rightRow >>> 31;
+            }
+            position = end;
+            return count;
         }
 
         private ColumnBatch filterPairs(int[] leftIndexes, int[] rightIndexes) {

@@ -77,19 +77,35 @@ final class StringKeyEncoder {
 
     private int collectUncachedEntries(StringVector strings, int rowCount) {
         uncachedEntries = memory.growArray(uncachedEntries, rowCount);
-        int[] entries = strings.getCodes();
-        boolean[] nulls = strings.getNulls();
+        int runCount = collectRuns(strings, rowCount, uncachedEntries);
         int entryCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            if (!nulls[row]) {
-                // A branch on this would be unpredictable. Adding it marks the entry as collected.
-                int isUncached = (cachedCodes[entries[row]] - 1) >>> 31;
-                cachedCodes[entries[row]] += isUncached;
-                uncachedEntries[entryCount] = entries[row];
-                entryCount += isUncached;
-            }
+        for (int run = 0; run < runCount; run++) {
+            int entry = uncachedEntries[run];
+            // A branch on this would be unpredictable. Adding it marks the entry as collected.
+            int isUncached = (cachedCodes[entry] - 1) >>> 31;
+            cachedCodes[entry] += isUncached;
+            uncachedEntries[entryCount] = entry;
+            entryCount += isUncached;
         }
         return entryCount;
+    }
+
+    /// Writes one entry for each run of equal ones. In a sorted column, each row would otherwise wait for the previous
+    /// row's write to the cache.
+    private static int collectRuns(StringVector strings, int rowCount, int[] runEntries) {
+        int[] entries = strings.getCodes();
+        boolean[] nulls = strings.getNulls();
+        int runCount = 0;
+        int previous = -1;
+        for (int row = 0; row < rowCount; row++) {
+            if (!nulls[row]) {
+                int difference = entries[row] ^ previous;
+                previous = entries[row];
+                runEntries[runCount] = previous;
+                runCount += (difference | -difference) >>> 31;
+            }
+        }
+        return runCount;
     }
 
     private void readCachedCodes(StringVector strings, int rowCount, boolean addsNull, int[] codes) {

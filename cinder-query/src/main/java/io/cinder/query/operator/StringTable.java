@@ -57,9 +57,10 @@ final class StringTable {
         missedProbes = memory.growArray(missedProbes, count);
         computeKeys(source, entries, count);
         for (int probe = 0; probe < count; probe++) {
-            codes[probe] = hashIndex.peekEntry(hashKey(probe));
+            codes[probe] = hashKey(probe);
         }
-        int missCount = collectMisses(codes, count);
+        hashIndex.peekEntries(codes, count);
+        int missCount = collectMisses(codes, count, addsStrings);
         for (int miss = 0; miss < missCount; miss++) {
             int probe = missedProbes[miss];
             codes[probe] = searchIndex(probe, source, entries[probe], addsStrings);
@@ -86,12 +87,14 @@ final class StringTable {
         return (int) HashIndex.mixWord(HashIndex.mixWord(probeKeys[2 * probe]) ^ probeKeys[2 * probe + 1]);
     }
 
-    private int collectMisses(int[] candidates, int count) {
+    /// An empty slot proves that a string is absent, so it needs a search only if it is added.
+    private int collectMisses(int[] candidates, int count, boolean addsStrings) {
+        int absentMask = addsStrings ? 0 : 1;
         int missCount = 0;
         for (int probe = 0; probe < count; probe++) {
             long difference = getKeyDifference(candidates[probe], probe) | (probeKeys[2 * probe + 1] >>> 63);
             missedProbes[missCount] = probe;
-            missCount += (int) ((difference | -difference) >>> 63);
+            missCount += (int) ((difference | -difference) >>> 63) & ~((candidates[probe] >>> 31) & absentMask);
         }
         return missCount;
     }
