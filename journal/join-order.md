@@ -18,4 +18,10 @@ which is many-to-many. The estimate of matches postpones that join.
 
 **Limits.** There are no column statistics, and the selectivities in `RowEstimator` are guesses. A filter that keeps a
 few rows of the larger table counts as keeping a quarter, unless it names hash keys or prunes partitions, so the other
-table may be held needlessly. Joins still run on the node that received the query.
+table may be held needlessly.
+
+## Joins on the replicas
+
+With guessed selectivities, the planner cannot know whether a filtered input is small enough to send. So it marks every input that may be, and
+the receiving node reads each up to its limit. The fragment is cut below the first input that exceeds it, and the remaining steps run locally on
+the rows already read. A wrong guess thus costs no second scan. Each task of a scan builds its own hash tables, so a large input lowers the number of tasks.
