@@ -100,6 +100,9 @@ only just pass 10 GB, so their second stripe doubles the sets and gains nothing.
 Late rows follow the index of the load's largest partition, or else that of the partition with the fewest tablets. So a push
 over 30 partitions waits for one or two replica sets, and for a third across generations.
 
+A third of the simulation's seeds add stripes. Seed 118 then failed to converge in 60 s: it had 26 balancing moves of 2 s each, and
+a quota of one. These seeds now have at least the default quota.
+
 Limits: one file load fills one stripe, whatever its size; the model has only pushes. A partition has at most 4,096 tablets.
 A snapshot carries the versions of all tablets of each changed partition. The model omits the target's last checkpoint, up to
 15 s on such a node.
