@@ -56,6 +56,23 @@ On three nodes with three disks each and 9 MB of data:
 An empty, idle node uses 2.3% of a core after 30 s, 1.2% after 2 minutes and 0.74% after 4. That misses the target of 0.5%.
 The last figure is 0.29% for the event loop, 0.18% for G1's refinement thread and 0.13% for the compiler.
 
+## One rowset per file
+
+The 3.9 MB per TB were too good: merges of 2.6 and 5.2 MB pushes gave segments of 15 and 20 MB, and each is its own rowset.
+The repetition had 1,400 replicas with 86, then 240, rowsets of one file. The difference gives the heap per file:
+
+| Change | Bytes per file | MB per TB with 30 MB segments |
+|---|--:|--:|
+| None | 535 | 17.8 |
+| Recovery releases the decoded checkpoint; estimated from the class histogram | 350 | 11.7 |
+| The counters and the first tablet ID of a file are fields | 284 | 9.5 |
+
+A full tablet of 10 GB has at most about 280 segments, so 30 MB is typical of a node with large tables. Tablets of a few
+gigabytes keep their first segments, and miss the target. Meeting it there needs packed arrays instead of objects.
+
+The search for deleted files still lists the directory every 10 s while it changes: 1.5% of a core in a worker at 120,000
+files. A probe that took 9 s counted as a success, so such a disk was never failed. It must now end within its interval.
+
 ## What failed
 
 - Looking for deleted files first cost 3.8% of a core in a worker, nearly what the event loop had saved. Not sorting the

@@ -90,3 +90,16 @@ refusals of the [full run](scale.md).
 Does a restart meet its targets when the other nodes do not pay for its compilation? Does live latency stay within its
 limit in a reconnect burst whose gateways have their own cores? One machine can answer neither, and has no partitions or
 power loss. Six nodes are the fewest with two disjoint replica sets, as in the burst on shared cores.
+
+[The run](../docs/performance.md#separate-machines) used d8563ce plus the changes for large nodes, with heaps of 8 GB. Each round had a new table,
+and its own first seconds set its limits. The capacity is that of 75 clients, and 60% of it kept the nodes 35 to 65% busy.
+
+- **The restart** is no longer the problem: 35 of 36 windows met their limit, and no request failed. The miss, by 2 ms, was in the
+  first restart.
+- **The burst** is worse than on shared cores: 80% of the control's throughput, 26% wasted CPU, and a share of 0.17 for the
+  second user. No node passed 85% of its CPU, and no collection took 80 ms. Gateways and live clients shared one machine's
+  network tunnel, so queues there may contribute. That was not separated.
+- **The history** had 7,193 commits and 7,631 reads, and no violation. It covered a node that was cut off, its power loss, two
+  splits with a coordinator in the minority, a one-way split, and the power loss of all servers. After that last one, the nodes
+  were ready in 15 s, which included a second election while the coordinators prefaulted their heaps.
+- Latency during the partition and the power loss is unmeasured, because the script named its table `partition`, a reserved word.
