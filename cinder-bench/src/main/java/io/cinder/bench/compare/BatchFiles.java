@@ -8,13 +8,16 @@ import io.cinder.tools.support.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 
 /// The input of one workload: new sales batches, converted by DuckDB to the workload's columns and encoding.
 final class BatchFiles implements AutoCloseable {
@@ -23,27 +26,25 @@ final class BatchFiles implements AutoCloseable {
     private final Path directory;
     private final List<Path> files = new ArrayList<>();
     private long sizeBytes;
-    private SalesTotal totals = SalesTotal.ZERO;
+    private final SalesTotal totals;
 
     BatchFiles(Workload workload, long seed, Engine duckDb) throws IOException {
         directory = Files.createTempDirectory("cinder-batches-");
         var generator = new SalesGenerator(seed, BodyFormat.CSV, workload.salesBatchBytes());
-        Path salesFile = directory.resolve("sales.csv");
-        String salesReader = DuckDbEngine.formatReader(TableShape.SALES, FileEncoding.CSV, salesFile);
+        IntStream.range(0, workload.batchCount()).parallel().forEach(index -> writeSalesFile(generator, index));
+        totals = duckDb.readTotal(formatSalesReader(getSalesFile("*")));
         for (int index = 0; index < workload.batchCount(); index++) {
-            try (SalesBatch batch = generator.generateBatch(index)) {
-                byte[] body = new byte[batch.getBody().remaining()];
-                batch.getBody().get(body);
-                Files.write(salesFile, body);
-            }
-            totals = totals.plus(duckDb.readTotal(salesReader));
+            Path salesFile = getSalesFile(Integer.toString(index));
             Path file = directory.resolve(index + "." + workload.encoding().fileExtension);
             if (workload.isPlainSales()) {
                 Files.move(salesFile, file);
             } else {
                 duckDb.executeStatement("COPY (%s) TO %s (%s)"
                         .formatted(
-                                formatQuery(workload, salesReader), quotePath(file), workload.encoding().copyOptions));
+                                formatQuery(workload, formatSalesReader(salesFile)),
+                                quotePath(file),
+                                workload.encoding().copyOptions));
+                Files.delete(salesFile);
             }
             files.add(file);
             sizeBytes += Files.size(file);
@@ -78,6 +79,29 @@ final class BatchFiles implements AutoCloseable {
     @Override
     public void close() {
         Directories.deleteTree(directory);
+    }
+
+    private Path getSalesFile(String suffix) {
+        return directory.resolve("sales-" + suffix + ".csv");
+    }
+
+    private void writeSalesFile(SalesGenerator generator, int batchIndex) {
+        try (SalesBatch batch = generator.generateBatch(batchIndex);
+                FileChannel file = FileChannel.open(
+                        getSalesFile(Integer.toString(batchIndex)),
+                        StandardOpenOption.CREATE_NEW,
+                        StandardOpenOption.WRITE)) {
+            ByteBuffer body = batch.getBody();
+            while (body.hasRemaining()) {
+                file.write(body);
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static String formatSalesReader(Path file) {
+        return DuckDbEngine.formatReader(TableShape.SALES, FileEncoding.CSV, file);
     }
 
     private static String formatQuery(Workload workload, String salesReader) {

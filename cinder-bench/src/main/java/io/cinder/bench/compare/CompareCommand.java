@@ -48,6 +48,12 @@ public final class CompareCommand extends BaseCommand {
     int clientCount = 1;
 
     @Option(
+            names = "--scale",
+            paramLabel = "FACTOR",
+            description = "Multiplies the batch count of each workload, which has up to 1 GB.")
+    double scaleFactor = 1;
+
+    @Option(
             names = "--warmup",
             defaultValue = "20s",
             paramLabel = "DURATION",
@@ -69,9 +75,11 @@ public final class CompareCommand extends BaseCommand {
     public Integer call() throws IOException, InterruptedException {
         List<Workload> workloads = Workload.ALL.stream()
                 .filter(workload -> workloadPattern.matcher(workload.name()).matches())
+                .map(workload -> workload.scaleBatchCount(scaleFactor))
                 .toList();
         checkArgument(!workloads.isEmpty(), "--workloads=%s matches no workload", workloadPattern);
         checkArgument(clientCount > 0, "--clients=%s is not positive", clientCount);
+        checkArgument(scaleFactor > 0, "--scale=%s is not positive", scaleFactor);
         if (!offline) {
             PeerShell.installPackages(packageDirectory);
         }

@@ -87,6 +87,11 @@ record Workload(String name, TableShape shape, FileEncoding encoding, int salesB
                 .toList();
     }
 
+    /// Returns the workload with `factor` times as many batches.
+    Workload scaleBatchCount(double factor) {
+        return new Workload(name, shape, encoding, salesBatchBytes, (int) Math.ceil(factor * batchCount));
+    }
+
     boolean isPlainSales() {
         return shape.equals(SALES) && encoding == FileEncoding.CSV;
     }
