@@ -10,6 +10,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
 import io.cinder.format.value.ValueCaster;
+import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -49,8 +50,11 @@ final class DateTimeKernel {
             int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
             int firstValue = block.firstRow() + firstRow;
             fields.gatherLeadingWords(block, firstRow, count);
-            splitDates(count);
-            computeEpochDays(count, values, firstValue);
+            int dateCount = hasOneDate(count) ? 1 : count;
+            splitDates(dateCount);
+            computeEpochDays(dateCount, values, firstValue);
+            Arrays.fill(values, firstValue + dateCount, firstValue + count, values[firstValue]);
+            Arrays.fill(fields.failures, dateCount, count, fields.failures[0]);
             if (type.kind() == TypeKind.DATE) {
                 checkLengths(count, DateTimeConverter.DATE_LENGTH);
             } else {
@@ -66,6 +70,16 @@ final class DateTimeKernel {
             deferredCount = fields.deferFailures(block, firstRow, count, nullRule, deferredCount);
         }
         return deferredCount;
+    }
+
+    private boolean hasOneDate(int count) {
+        long[] heads = fields.words;
+        long[] tails = fields.secondWords;
+        long differences = 0;
+        for (int row = 0; row < count; row++) {
+            differences |= (heads[row] ^ heads[0]) | ((tails[row] ^ tails[0]) & 0xFFFF);
+        }
+        return differences == 0;
     }
 
     /// Stores the century, the year within it, the month and the day in the even bytes of `laterWords`.

@@ -16,6 +16,7 @@ final class NumberConverter implements FastConverter {
     private final int scale;
     private final long maxMagnitude;
     private final long maxIntegerPart;
+    private boolean hasOnlyShortNumbers = true;
 
     /// @param kernel null without the Vector API
     NumberConverter(LongVector vector, NullRule nullRule, char separator, @Nullable NumberKernel kernel) {
@@ -34,7 +35,11 @@ final class NumberConverter implements FastConverter {
     @Override
     public int convertFields(FieldBlock block) {
         if (kernel != null && scale <= NumberKernel.MAX_SCALE) {
-            return kernel.parseNumbers(block, vector.getValues(), nullRule, scale, separator, maxMagnitude);
+            int startRow = hasOnlyShortNumbers
+                    ? kernel.parseShortNumbers(block, vector.getValues(), scale, separator, maxMagnitude)
+                    : 0;
+            hasOnlyShortNumbers = startRow == block.rowCount();
+            return kernel.parseNumbers(block, startRow, vector.getValues(), nullRule, scale, separator, maxMagnitude);
         }
         int deferredCount = 0;
         for (int row = 0; row < block.rowCount(); row++) {

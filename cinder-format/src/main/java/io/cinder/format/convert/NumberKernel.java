@@ -1,5 +1,6 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
 import jdk.incubator.vector.LongVector;
@@ -35,10 +36,35 @@ final class NumberKernel {
         highWords = fields.secondWords;
     }
 
-    /// Writes the unscaled values into `values`, and returns the number of deferred rows.
-    int parseNumbers(FieldBlock block, long[] values, NullRule nullRule, int scale, byte separator, long maxMagnitude) {
-        int deferredCount = 0;
+    /// Converts the leading steps whose numbers are all valid, unsigned and of up to 8 bytes, with half the operations
+    /// of [#parseNumbers]. Returns the number of their rows.
+    int parseShortNumbers(FieldBlock block, long[] values, int scale, byte separator, long maxMagnitude) {
         for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
+            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
+            fields.gatherTrailingWords(block, firstRow, count);
+            // The unused lanes of the last vector must be valid too.
+            for (int row = count; row % LANE_COUNT != 0; row++) {
+                lengths[row] = lengths[0];
+                fields.words[row] = fields.words[0];
+            }
+            if (!parseShortWords(count, scale, separator, maxMagnitude, values, block.firstRow() + firstRow)) {
+                return firstRow;
+            }
+        }
+        return block.rowCount();
+    }
+
+    /// Writes the unscaled values from `startRow` on into `values`, and returns the number of deferred rows.
+    int parseNumbers(
+            FieldBlock block,
+            int startRow,
+            long[] values,
+            NullRule nullRule,
+            int scale,
+            byte separator,
+            long maxMagnitude) {
+        int deferredCount = 0;
+        for (int firstRow = startRow; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
             int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
             fields.gatherTrailingWords(block, firstRow, count);
             parseWords(fields.words, lowWords, count, 0, scale, separator);
@@ -47,16 +73,65 @@ final class NumberKernel {
                 parseWords(highWords, highWords, count, Long.BYTES, 0, separator);
                 addHighWords(count, Digits.getPowerOfTen(scale == 0 ? Long.BYTES : Long.BYTES - 1));
             }
-            if (!finishValues(count, scale == 0 ? 1 : scale + 2, maxMagnitude, values, block.firstRow() + firstRow)) {
+            if (!finishValues(count, getMinLength(scale), maxMagnitude, values, block.firstRow() + firstRow)) {
                 deferredCount = fields.deferFailures(block, firstRow, count, nullRule, deferredCount);
             }
         }
         return deferredCount;
     }
 
+    private boolean parseShortWords(
+            int count, int scale, byte separator, long maxMagnitude, long[] values, int firstValue) {
+        long integerBytes = maskIntegerBytes(scale);
+        long separatorByte = integerBytes & ~(integerBytes >>> 8);
+        long template = Words.ZERO_DIGITS ^ (Words.broadcastByte(separator ^ '0') & separatorByte);
+        // Adding this sets the high bit of a digit above 9, and of a separator that differs.
+        long bias = (0x76 * Words.LOW_BITS) | (separatorByte & ~Words.HIGH_BITS);
+        long minLength = getMinLength(scale);
+        long[] words = fields.words;
+        LongVector errors = LongVector.zero(SPECIES);
+        for (int row = 0; row < count; row += LANE_COUNT) {
+            LongVector length = LongVector.fromArray(SPECIES, lengths, row);
+            LongVector unusedBits =
+                    LongVector.broadcast(SPECIES, Long.BYTES).sub(length).lanewise(VectorOperators.LSHL, 3);
+            LongVector text = LongVector.fromArray(SPECIES, words, row)
+                    .lanewise(VectorOperators.XOR, template)
+                    .lanewise(VectorOperators.LSHR, unusedBits)
+                    .lanewise(VectorOperators.LSHL, unusedBits);
+            LongVector value = text.lanewise(VectorOperators.LSHL, 8)
+                    .and(integerBytes)
+                    .or(text.and(~integerBytes))
+                    .mul(10 * 256 + 1)
+                    .lanewise(VectorOperators.LSHR, 8)
+                    .and(0x00FF_00FF_00FF_00FFL)
+                    .mul(100 * 65_536 + 1)
+                    .lanewise(VectorOperators.LSHR, 16)
+                    .and(0x0000_FFFF_0000_FFFFL)
+                    .mul((10_000L << 32) + 1)
+                    .lanewise(VectorOperators.LSHR, 32);
+            value.intoArray(values, firstValue + row);
+            errors = text.add(bias)
+                    .or(text)
+                    .or(unusedBits)
+                    .or(length.sub(minLength))
+                    .or(LongVector.broadcast(SPECIES, maxMagnitude).sub(value).and(Long.MIN_VALUE))
+                    .or(errors);
+        }
+        return (VectorClasses.LONGS.cast(errors).reduceLanes(VectorOperators.OR) & Words.HIGH_BITS) == 0;
+    }
+
+    /// Marks the separator and the bytes before it, in the last word of a number.
+    private static long maskIntegerBytes(int scale) {
+        return scale == 0 ? 0 : -1L >>> (8 * scale);
+    }
+
+    private static int getMinLength(int scale) {
+        return scale == 0 ? 1 : scale + 2;
+    }
+
     /// Stores the magnitude and flags of each word in `target`. `laterBytes` of each field follow the word.
     private void parseWords(long[] words, long[] target, int count, int laterBytes, int scale, byte separator) {
-        long integerBytes = scale == 0 ? 0 : -1L >>> (8 * scale);
+        long integerBytes = maskIntegerBytes(scale);
         long separatorByte = integerBytes & ~(integerBytes >>> 8);
         long template = Words.ZERO_DIGITS ^ (Words.broadcastByte(separator ^ '0') & separatorByte);
         for (int row = 0; row < count; row += LANE_COUNT) {

@@ -61,16 +61,10 @@ final class StringConverter implements FastConverter {
     /// Returns the deferred ones of `misses`, which marks fields from `firstIndex` of the step at `firstRow`.
     private long convertMisses(FieldBlock block, StringKernel kernel, int firstRow, int firstIndex, long misses) {
         long deferred = 0;
-        for (long remaining = misses; remaining != 0; remaining &= remaining - 1) {
-            int index = firstIndex + Long.numberOfTrailingZeros(remaining);
-            long head = kernel.getHead(index);
-            long tail = kernel.getTail(index);
-            // The tail of a long field, or of one with a negative length, is not ASCII.
-            if (StringInterner.isAscii(head | tail)
-                    && kernel.getLength(index) <= maxLengthBytes
-                    && head != StringInterner.NULL_MARKER_HEAD) {
-                vector.getCodes()[block.firstRow() + firstRow + index] = interner.internKey(head, tail);
-            } else if (!convertField(block, firstRow + index)) {
+long skipped = kernel.internFields(firstIndex, misses, maxLengthBytes, interner, vector.getCodes(), block.firstRow() + firstRow);
+for (long remaining = skipped; remaining != 0; remaining &= remaining - 1) {
+int index = firstIndex + Long.numberOfTrailingZeros(remaining);
+if (!convertField(block, firstRow + index)) {
                 deferred |= Long.lowestOneBit(remaining);
             }
         }

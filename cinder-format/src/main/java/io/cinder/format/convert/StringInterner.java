@@ -94,7 +94,7 @@ public final class StringInterner {
     }
 
     /// Returns the code of a short string that is valid UTF-8.
-    int internKey(long head, long tail) {
+    private int internKey(long head, long tail) {
         if (!deduplicating) {
             return addShortEntry(head, tail);
         }
@@ -106,7 +106,50 @@ public final class StringInterner {
         return cacheEntry(slot, head, tail, addShortEntry(head, tail));
     }
 
-    static boolean isAscii(long allBits) {
+    /// Like [#internKey] for up to 64 keys from `firstIndex` on, in a loop without calls. Returns those of `marks` whose
+    /// keys are not ASCII, exceed `maxLengthBytes` or may be NULL.
+    long internKeys(long[] heads, long[] tails, int firstIndex, long marks, int maxLengthBytes, int[] codes, int codeOffset) {
+        int entryCount = dictionary.getEntryCount();
+        int offset = dictionary.getSizeBytes();
+        dictionary.ensureCapacity(entryCount + Long.SIZE, offset + Long.SIZE * MAX_SHORT_BYTES);
+        int maxCachedEntry = deduplicating ? Math.min(entryCount + Long.SIZE, Character.MAX_VALUE) : 0;
+        if (2 * maxCachedEntry >= keys.length) {
+            keys = Arrays.copyOf(keys, 4 * maxCachedEntry);
+        }
+        byte[] bytes = dictionary.getBytes();
+        int[] offsets = dictionary.getOffsets();
+        long skipped = 0;
+        for (long remaining = marks; remaining != 0; remaining &= remaining - 1) {
+            int index = firstIndex + Long.numberOfTrailingZeros(remaining);
+            long head = heads[index];
+            long tail = tails[index];
+            int length = (int) (tail >>> LENGTH_SHIFT);
+            // The tail of a long field, or of one with a negative length, is not ASCII.
+            if (!isAscii(head | tail) || length > maxLengthBytes || head == NULL_MARKER_HEAD) {
+                skipped |= Long.lowestOneBit(remaining);
+                continue;
+            }
+            int slot = computeSlot(head, tail);
+            int entry = slots[slot];
+            if (!deduplicating || ((keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail)) != 0) {
+                Words.writeWord(bytes, offset, head);
+                Words.writeWord(bytes, offset + Long.BYTES, tail);
+                offset += length;
+                entry = ++entryCount;
+                offsets[entry] = offset;
+                if (entry <= maxCachedEntry) {
+                    slots[slot] = (char) entry;
+                    keys[2 * entry] = head;
+                    keys[2 * entry + 1] = tail;
+                }
+            }
+            codes[codeOffset + index] = entry - 1;
+        }
+        dictionary.setEntryCount(entryCount);
+        return skipped;
+    }
+
+    private static boolean isAscii(long allBits) {
         return (allBits & Words.HIGH_BITS) == 0;
     }
 

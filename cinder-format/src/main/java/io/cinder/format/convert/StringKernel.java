@@ -36,17 +36,10 @@ final class StringKernel {
         return fields;
     }
 
-    int getLength(int index) {
-        return (int) lengths[index];
-    }
-
-    long getHead(int index) {
-        return heads[index];
-    }
-
-    long getTail(int index) {
-        return tails[index];
-    }
+/// Interns fields of the last [#findFields]; see [StringInterner#internKeys].
+long internFields(int firstIndex, long marks, int maxLengthBytes, StringInterner interner, int[] codes, int codeOffset) {
+return interner.internKeys(heads, tails, firstIndex, marks, maxLengthBytes, codes, codeOffset);
+}
 
     private void computeKeys(int count, int hashShift) {
         LongVector allBits = LongVector.broadcast(SPECIES, -1);
