@@ -1,8 +1,10 @@
 package io.cinder.storage;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import io.cinder.core.id.TabletId;
@@ -50,6 +52,7 @@ final class CompactionBacklogThrottle {
     /// The segment counts of the confirmed parts that may not be published yet.
     private final Table<TabletId, TransactionId, Integer> grantedCounts = HashBasedTable.create();
 
+    private final Multiset<TabletId> grantedTotals = HashMultiset.create();
     private final Queue<Grant> grantsByAge = new ArrayDeque<>();
     private final SetMultimap<TabletId, Waiter> waiters = LinkedHashMultimap.create();
     private final Set<TabletId> changedTabletIds = new HashSet<>();
@@ -125,34 +128,35 @@ final class CompactionBacklogThrottle {
     /// Looks for published parts only at the limit, so that an ordinary confirmation does not pay for that.
     private boolean hasCapacity(TabletId tabletId) {
         int freeCount = maxSegmentCount - countUnmergedSegments.applyAsInt(tabletId);
-        if (freeCount > 0 && sumGrantedCounts(tabletId) >= freeCount) {
-            grantedCounts
-                    .row(tabletId)
-                    .keySet()
-                    .removeIf(transactionId -> !isPending.test(new PartId(transactionId, tabletId)));
-            return sumGrantedCounts(tabletId) < freeCount;
+        if (freeCount > 0 && grantedTotals.count(tabletId) >= freeCount) {
+            for (TransactionId transactionId :
+                    List.copyOf(grantedCounts.row(tabletId).keySet())) {
+                var part = new PartId(transactionId, tabletId);
+                if (!isPending.test(part)) {
+                    removeGrant(part);
+                }
+            }
         }
-        return freeCount > 0;
+        return grantedTotals.count(tabletId) < freeCount;
     }
 
-    private int sumGrantedCounts(TabletId tabletId) {
-        int segmentCount = 0;
-        for (int count : grantedCounts.row(tabletId).values()) {
-            segmentCount += count;
+    private void removeGrant(PartId part) {
+        Integer segmentCount = grantedCounts.remove(part.tabletId(), part.transactionId());
+        if (segmentCount != null) {
+            grantedTotals.remove(part.tabletId(), segmentCount);
         }
-        return segmentCount;
     }
 
     private void addGrant(PartId part, int segmentCount) {
         grantedCounts.put(part.tabletId(), part.transactionId(), segmentCount);
+        grantedTotals.add(part.tabletId(), segmentCount);
         grantsByAge.add(new Grant(part, scheduler.getNanoTime() + GRANT_LIFETIME_NANOS));
     }
 
     private void removeExpiredGrants() {
         while (!grantsByAge.isEmpty()
                 && scheduler.getNanoTime() - grantsByAge.element().expiryNanos() >= 0) {
-            PartId part = grantsByAge.remove().part();
-            grantedCounts.remove(part.tabletId(), part.transactionId());
+            removeGrant(grantsByAge.remove().part());
         }
     }
 }

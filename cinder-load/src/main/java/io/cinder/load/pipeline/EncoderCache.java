@@ -6,6 +6,7 @@ import io.cinder.format.InputOptions;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps the encoders of pushes, whose clients send the same options with every batch. Thread-safe.
 final class EncoderCache {
@@ -21,20 +22,31 @@ final class EncoderCache {
         }
     }
 
+    private record Entry(Key key, RowEncoder encoder) {}
+
     private final Cache<Key, RowEncoder> encoders = CacheBuilder.newBuilder()
             .maximumWeight(MAX_WEIGHT)
             .<Key, RowEncoder>weigher((key, _) -> key.getWeight())
             .build();
 
+    /// Consecutive pushes mostly have the same two objects, which compare far faster than they hash.
+    private volatile @Nullable Entry lastEntry;
+
     /// Never keeps an encoder in which `NOW()` has become a constant.
     RowEncoder getEncoder(InputOptions options, TableDefinition table, Instant currentTime) {
         var key = new Key(options, table);
+        Entry last = lastEntry;
+        if (last != null && last.key().equals(key)) {
+            return last.encoder();
+        }
         RowEncoder encoder = encoders.getIfPresent(key);
-        if (encoder == null) {
-            encoder = new RowEncoder(options, table, Map.of(), currentTime);
-            if (!encoder.readsCurrentTime()) {
-                encoders.put(key, encoder);
-            }
+        if (encoder != null) {
+            lastEntry = new Entry(key, encoder);
+            return encoder;
+        }
+        encoder = new RowEncoder(options, table, Map.of(), currentTime);
+        if (!encoder.readsCurrentTime()) {
+            encoders.put(key, encoder);
         }
         return encoder;
     }
