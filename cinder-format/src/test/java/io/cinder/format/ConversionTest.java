@@ -14,6 +14,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,33 @@ class ConversionTest {
                         .isEqualTo(expected == null ? List.of() : List.of(List.of(expected)));
             }
         }
+    }
+
+    @Test
+    void agreesWithTheCasterOnOneChangedValueAmongEqualOnes() {
+        Map<String, DataType> typesByText = Map.of(
+                "7", DataType.INT,
+                "120", DataType.TINYINT,
+                "12345678", DataType.BIGINT,
+                "0.25", DataType.ofDecimal(2, 2),
+                "12345.67", DataType.ofDecimal(8, 2),
+                "2027-02-28", DataType.DATE);
+        typesByText.forEach((valid, type) -> {
+            InputPlan plan = createPlan(createColumns(type), "decimal_separator=.");
+            List<List<Object>> validRows = Collections.nCopies(9, List.of(castOrNull(plan, type, valid)));
+            for (int index = 0; index <= valid.length(); index++) {
+                for (String value : List.of("0", "9", "/", ":", "-", ".", "x", "\u00e9")) {
+                    String text =
+                            valid.substring(0, index) + value + valid.substring(Math.min(index + 1, valid.length()));
+                    List<List<Object>> expected = new ArrayList<>(validRows);
+                    Stream.ofNullable(castOrNull(plan, type, text)).forEach(cast -> expected.add(List.of(cast)));
+                    assertThat(ParsedInput.parse(plan, (valid + "\n").repeat(validRows.size()) + text)
+                                    .rows())
+                            .as(text)
+                            .isEqualTo(expected);
+                }
+            }
+        });
     }
 
     @Test

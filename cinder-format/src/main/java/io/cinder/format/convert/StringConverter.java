@@ -61,10 +61,11 @@ final class StringConverter implements FastConverter {
     /// Returns the deferred ones of `misses`, which marks fields from `firstIndex` of the step at `firstRow`.
     private long convertMisses(FieldBlock block, StringKernel kernel, int firstRow, int firstIndex, long misses) {
         long deferred = 0;
-long skipped = kernel.internFields(firstIndex, misses, maxLengthBytes, interner, vector.getCodes(), block.firstRow() + firstRow);
-for (long remaining = skipped; remaining != 0; remaining &= remaining - 1) {
-int index = firstIndex + Long.numberOfTrailingZeros(remaining);
-if (!convertField(block, firstRow + index)) {
+        long skipped = kernel.internFields(
+                firstIndex, misses, maxLengthBytes, interner, vector.getCodes(), block.firstRow() + firstRow);
+        for (long remaining = skipped; remaining != 0; remaining &= remaining - 1) {
+            int index = firstIndex + Long.numberOfTrailingZeros(remaining);
+            if (!convertField(block, firstRow + index)) {
                 deferred |= Long.lowestOneBit(remaining);
             }
         }

@@ -106,9 +106,11 @@ public final class StringInterner {
         return cacheEntry(slot, head, tail, addShortEntry(head, tail));
     }
 
-    /// Like [#internKey] for up to 64 keys from `firstIndex` on, in a loop without calls. Returns those of `marks` whose
+    /// Like [#internKey] for up to 64 keys from `firstIndex` on, in a loop without calls. Returns those of `marks`
+    /// whose
     /// keys are not ASCII, exceed `maxLengthBytes` or may be NULL.
-    long internKeys(long[] heads, long[] tails, int firstIndex, long marks, int maxLengthBytes, int[] codes, int codeOffset) {
+    long internKeys(
+            long[] heads, long[] tails, int firstIndex, long marks, int maxLengthBytes, int[] codes, int codeOffset) {
         int entryCount = dictionary.getEntryCount();
         int offset = dictionary.getSizeBytes();
         dictionary.ensureCapacity(entryCount + Long.SIZE, offset + Long.SIZE * MAX_SHORT_BYTES);

@@ -36,10 +36,11 @@ final class StringKernel {
         return fields;
     }
 
-/// Interns fields of the last [#findFields]; see [StringInterner#internKeys].
-long internFields(int firstIndex, long marks, int maxLengthBytes, StringInterner interner, int[] codes, int codeOffset) {
-return interner.internKeys(heads, tails, firstIndex, marks, maxLengthBytes, codes, codeOffset);
-}
+    /// Interns fields of the last [#findFields]; see [StringInterner#internKeys].
+    long internFields(
+            int firstIndex, long marks, int maxLengthBytes, StringInterner interner, int[] codes, int codeOffset) {
+        return interner.internKeys(heads, tails, firstIndex, marks, maxLengthBytes, codes, codeOffset);
+    }
 
     private void computeKeys(int count, int hashShift) {
         LongVector allBits = LongVector.broadcast(SPECIES, -1);
