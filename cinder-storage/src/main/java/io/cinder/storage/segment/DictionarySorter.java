@@ -6,9 +6,12 @@ import java.util.ArrayDeque;
 
 /// Orders the entries of a dictionary and finds the repeated ones. Holds scratch memory; not thread-safe.
 ///
-/// It sorts by 8 bytes at a time, and reads further only within runs that still tie. A work list replaces recursion,
-/// whose depth would follow the string length.
+/// It sorts by the 8 bytes after the common prefix, and reads further only within runs that still tie. A work list
+/// replaces recursion, whose depth would follow the string length.
 final class DictionarySorter {
+    /// The depth after keys that tie only for equal entries.
+    private static final int FINAL_DEPTH = Integer.MAX_VALUE;
+
     private final RadixSorter radixSorter;
     private final ArrayDeque<Run> tiedRuns = new ArrayDeque<>();
     private long[] keys = new long[0];
@@ -48,53 +51,61 @@ final class DictionarySorter {
     }
 
     private void sortRun(StringDictionary dictionary, int[] codes, Run run) {
-        int minLength = Integer.MAX_VALUE;
+        int nextDepth = loadKeys(dictionary, codes, run);
+        radixSorter.sortPairs(keys, codes, run.from(), run.to());
+        for (int index = run.from() + 1; index < run.to(); index++) {
+            differsFromPrevious[index] = keys[index] != keys[index - 1];
+        }
+        if (nextDepth != FINAL_DEPTH) {
+            queueTies(run, nextDepth);
+        }
+    }
+
+    /// Returns the depth through which entries with equal keys are equal.
+    ///
+    /// The common prefix shrinks to its final length within a few entries, so one pass reads the scattered strings.
+    private int loadKeys(StringDictionary dictionary, int[] codes, Run run) {
+        byte[] bytes = dictionary.getBytes();
+        int[] offsets = dictionary.getOffsets();
+        int depth = run.depth();
+        int firstOffset = offsets[codes[run.from()]];
+        int firstLength = dictionary.getLength(codes[run.from()]);
+        int prefixLength = Math.max(depth, firstLength);
+        int staleKeysEnd = run.from();
+        int varyingLengthBits = 0;
         int maxLength = 0;
         for (int index = run.from(); index < run.to(); index++) {
-            int length = dictionary.getLength(codes[index]);
-            minLength = Math.min(minLength, length);
+            int offset = offsets[codes[index]];
+            int length = offsets[codes[index] + 1] - offset;
+            varyingLengthBits |= length ^ firstLength;
             maxLength = Math.max(maxLength, length);
+            int commonLength = Math.min(prefixLength, Math.max(depth, length));
+            for (int position = depth; position < commonLength; position += Long.BYTES) {
+                long difference =
+                        Words.readWord(bytes, firstOffset + position) ^ Words.readWord(bytes, offset + position);
+                if (difference != 0) {
+                    commonLength = Math.min(commonLength, position + Words.getFirstIndex(difference));
+                }
+            }
+            if (commonLength < prefixLength) {
+                prefixLength = commonLength;
+                staleKeysEnd = index;
+            }
+            keys[index] = Words.readSortableWord(bytes, offset + prefixLength, length - prefixLength);
         }
-        int depth = run.depth();
-        boolean keysDecide;
         if (maxLength <= depth) {
             // The entries can differ only in trailing zero bytes, which the padded words could not show.
             for (int index = run.from(); index < run.to(); index++) {
                 keys[index] = dictionary.getLength(codes[index]);
             }
-            keysDecide = true;
-        } else {
-            int commonBytes = Long.numberOfLeadingZeros(loadWords(dictionary, codes, run, depth)) / Byte.SIZE;
-            if (commonBytes > 0 && maxLength > depth + Long.BYTES) {
-                depth += commonBytes;
-                loadWords(dictionary, codes, run, depth);
-            }
-            depth += Long.BYTES;
-            keysDecide = minLength == maxLength && maxLength <= depth;
+            return FINAL_DEPTH;
         }
-        radixSorter.sortPairs(keys, codes, run.from(), run.to());
-        for (int index = run.from() + 1; index < run.to(); index++) {
-            differsFromPrevious[index] = keys[index] != keys[index - 1];
+        for (int index = run.from(); index < staleKeysEnd; index++) {
+            int offset = offsets[codes[index]] + prefixLength;
+            keys[index] = Words.readSortableWord(bytes, offset, offsets[codes[index] + 1] - offset);
         }
-        if (!keysDecide) {
-            queueTies(run, depth);
-        }
-    }
-
-    /// Loads the 8 bytes at `depth` of each entry as its key, and returns the bits that vary among the keys.
-    private long loadWords(StringDictionary dictionary, int[] codes, Run run, int depth) {
-        byte[] bytes = dictionary.getBytes();
-        int[] offsets = dictionary.getOffsets();
-        long setInAny = 0;
-        long setInAll = -1;
-        for (int index = run.from(); index < run.to(); index++) {
-            int offset = offsets[codes[index]] + depth;
-            long word = Words.readSortableWord(bytes, offset, offsets[codes[index] + 1] - offset);
-            keys[index] = word;
-            setInAny |= word;
-            setInAll &= word;
-        }
-        return setInAny ^ setInAll;
+        int nextDepth = prefixLength + Long.BYTES;
+        return varyingLengthBits == 0 && maxLength <= nextDepth ? FINAL_DEPTH : nextDepth;
     }
 
     private void queueTies(Run run, int depth) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
-import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PhysicalType;
@@ -22,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /// The blocks of one round of a merge, and their selected rows as a batch. Reusable; not thread-safe.
 ///
-/// Strings without a [MergedDictionary] are decoded when a block is added, because their size limits the round. Of the
-/// other columns, only the selected rows are decoded, just before their use, so that they stay in the CPU cache.
+/// The codes of strings without a [MergedDictionary] are decoded when a block is added, because their size limits the
+/// round. Of the other columns, only the selected rows are decoded, just before their use, so that they stay in the
+/// CPU cache.
 final class MergeBuffer {
     private static final int[] NO_CODES = {};
 
@@ -38,11 +38,12 @@ final class MergeBuffer {
 
     private final List<MergeBlock> blocks = new ArrayList<>();
     private final IdentityHashMap<ColumnChunk, Integer> firstCodes = new IdentityHashMap<>();
-    private final UsedCodes usedCodes = new UsedCodes();
+    private final StringCopier stringCopier = new StringCopier();
     private final long[] scratch = PackedIntegers.allocateBlock();
     private final LongVector versions = new LongVector(Segment.VERSION_COLUMN.type(), Segment.BLOCK_ROW_COUNT);
     private int[] selectedRows = new int[0];
     private int selectedCount;
+    private long uncopiedStringBytes;
 
     /// By block, the row after its last selected one.
     private int[] endRows = new int[0];
@@ -66,6 +67,7 @@ final class MergeBuffer {
     boolean hasLayout(TableSchema otherSchema, List<Column> otherColumns) {
         return schema.sortColumnIds().equals(otherSchema.sortColumnIds())
                 && schema.hashColumnIds().equals(otherSchema.hashColumnIds())
+                && schema.hasSharedTablets() == otherSchema.hasSharedTablets()
                 && columns.equals(otherColumns);
     }
 
@@ -84,9 +86,9 @@ final class MergeBuffer {
         return dictionariesByColumnIndex.containsKey(columnIndex);
     }
 
-    /// Returns the size of the strings that were copied for this round.
+    /// Returns the size of the strings that were, or may yet be, copied for this round.
     long getStringBytes() {
-        return RowGroup.getStringBytes(rows, this::hasMergedDictionary);
+        return RowGroup.getStringBytes(rows, this::hasMergedDictionary) + uncopiedStringBytes;
     }
 
     ColumnBatch getRows() {
@@ -97,6 +99,7 @@ final class MergeBuffer {
         rows.clear();
         blocks.clear();
         firstCodes.clear();
+        uncopiedStringBytes = 0;
         dictionariesByColumnIndex.forEach(
                 (index, dictionary) -> ((StringVector) rows.getVector(index)).shareDictionary(dictionary.entries()));
     }
@@ -107,11 +110,7 @@ final class MergeBuffer {
         rows.ensureCapacity(rows.getRowCount());
         for (int columnIndex = 0; columnIndex < isDeferred.length; columnIndex++) {
             if (!isDeferred[columnIndex]) {
-                decodeStrings(
-                        block.chunks().get(columnIndex),
-                        block.blockIndex(),
-                        (StringVector) rows.getVector(columnIndex),
-                        offset);
+                decodeStrings(block, columnIndex, offset);
             }
         }
         blocks.add(block);
@@ -188,6 +187,13 @@ final class MergeBuffer {
             int count = endRows[index] - block.firstRow();
             if (!isDeferred[columnIndex]) {
                 vector.moveRows(offset + block.firstRow(), targetRow, count);
+                if (copiesOnlySelectedStrings(block, columnIndex)) {
+                    stringCopier.copyUsedStrings(
+                            block.chunks().get(columnIndex).getDictionary(),
+                            (StringVector) vector,
+                            targetRow,
+                            targetRow + count);
+                }
             } else if (count > 0) {
                 // The decoder may also write the block's rows before and after the range.
                 decodeRows(block, columnIndex, block.firstRow(), endRows[index], vector, targetRow);
@@ -238,28 +244,20 @@ final class MergeBuffer {
         }
     }
 
-    private void decodeStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
-        StringDictionary dictionary = target.getDictionary();
-        if (chunk.getDictionaryEntryCount() <= Segment.BLOCK_ROW_COUNT) {
-            // One block could use every entry, so the chunk's blocks share one copy of the whole dictionary.
-            int firstCode = firstCodes.computeIfAbsent(chunk, _ -> chunk.appendDictionary(dictionary, scratch));
+    private void decodeStrings(MergeBlock block, int columnIndex, int offset) {
+        ColumnChunk chunk = block.chunks().get(columnIndex);
+        int blockIndex = block.blockIndex();
+        var target = (StringVector) rows.getVector(columnIndex);
+        if (hasSmallDictionary(chunk)) {
+            int firstCode =
+                    firstCodes.computeIfAbsent(chunk, _ -> chunk.appendDictionary(target.getDictionary(), scratch));
             chunk.decodeBlock(blockIndex, target, offset, firstCode, scratch);
-        } else {
-            decodeUsedStrings(chunk, blockIndex, target, offset);
-        }
-    }
-
-    private void decodeUsedStrings(ColumnChunk chunk, int blockIndex, StringVector target, int offset) {
-        StringDictionary dictionary = target.getDictionary();
-        int firstCode = dictionary.getEntryCount();
-        chunk.decodeBlock(blockIndex, target, offset, 0, scratch);
-        int end = offset + chunk.getRowCount(blockIndex);
-        int nullCount = chunk.getNullCount(blockIndex);
-        if (nullCount == end - offset) {
             return;
         }
+        chunk.decodeBlock(blockIndex, target, offset, 0, scratch);
+        int end = offset + block.getRowCount();
         int[] codes = target.getCodes();
-        if (nullCount > 0) {
+        if (chunk.getNullCount(blockIndex) > 0) {
             // The code of a NULL row is left from earlier merges, but replicas must write the same row groups.
             int maxCode = (int) chunk.getMax(blockIndex);
             boolean[] nulls = target.getNulls();
@@ -267,14 +265,26 @@ final class MergeBuffer {
                 codes[row] = nulls[row] ? maxCode : codes[row];
             }
         }
-        StringDictionary source = chunk.getDictionary();
-        int usedCount = usedCodes.renumberCodes(codes, offset, end, source.getEntryCount());
-        for (int code = 0; code < usedCount; code++) {
-            dictionary.copyEntry(source, usedCodes.getOriginalCodes()[code]);
+        if (copiesOnlySelectedStrings(block, columnIndex)) {
+            uncopiedStringBytes += stringCopier.sumUsedLengths(chunk.getDictionary(), codes, offset, end);
+        } else if (chunk.getNullCount(blockIndex) < block.getRowCount()) {
+            stringCopier.copyUsedStrings(chunk.getDictionary(), target, offset, end);
         }
-        for (int row = offset; row < end; row++) {
-            codes[row] += firstCode;
-        }
+    }
+
+    /// One block could use every entry, so the chunk's blocks share one copy of the whole dictionary.
+    private static boolean hasSmallDictionary(ColumnChunk chunk) {
+        return chunk.getDictionaryEntryCount() <= Segment.BLOCK_ROW_COUNT;
+    }
+
+    /// With long strings, a block stays for several rounds, each of which would copy and sort all of them. Format 1
+    /// keeps its row groups, which depend on the copied bytes.
+    private boolean copiesOnlySelectedStrings(MergeBlock block, int columnIndex) {
+        ColumnChunk chunk = block.chunks().get(columnIndex);
+        return schema.hasSharedTablets()
+                && !isKey(columns.get(columnIndex))
+                && !hasSmallDictionary(chunk)
+                && chunk.getNullCount(block.blockIndex()) < block.getRowCount();
     }
 
     /// Returns the first row of a block, which is at `offset` of the batch, whose key exceeds `key`.

@@ -60,6 +60,19 @@ final class Prefetcher {
         sum += total;
     }
 
+    /// Like [#prefetchRanges], for the entries with the first `count` of `codes`.
+    void prefetchEntries(StringDictionary dictionary, int[] codes, int count) {
+        byte[] bytes = dictionary.getBytes();
+        int[] offsets = dictionary.getOffsets();
+        int total = 0;
+        for (int index = 0; index < count; index++) {
+            int start = offsets[codes[index]];
+            int end = offsets[codes[index] + 1];
+            total += bytes[start] + bytes[(start + end) >>> 1] + bytes[end];
+        }
+        sum += total;
+    }
+
     void prefetchWords(long[] words, int count) {
         long total = 0;
         for (int index = 0; index < count; index += CACHE_LINE_BYTES / Long.BYTES) {

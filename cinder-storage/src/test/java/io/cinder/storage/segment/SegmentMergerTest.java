@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimaps;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.ErrorCode;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,27 @@ class SegmentMergerTest {
         for (int seed = 100; seed < 106; seed++) {
             checkMerges(seed, 45_000, /* hasSharedTablets= */ true);
         }
+    }
+
+    @Test
+    void keepsDistinctLongStringsWhoseBlocksSpanSeveralRounds() {
+        List<Column> columns =
+                List.of(new Column(0, "id", DataType.BIGINT, false), new Column(1, "url", DataType.STRING, true));
+        var schema = new TableSchema(1, columns, List.of(0), List.of(0), 1, null, /* hasSharedTablets= */ true);
+        List<List<Object>> rows = LongStream.range(0, 24_000)
+                .mapToObj(id -> Arrays.<Object>asList(
+                        id, id < 5_000 || id % 7 == 0 ? null : "x".repeat(300) + id * 7_919 % 24_000))
+                .toList();
+        List<ByteBuffer> sources = Multimaps.index(rows, row -> (long) row.getFirst() % 4).asMap().values().stream()
+                .map(part -> encoder.encodeBatch(schema, RandomTable.createBatch(schema, List.copyOf(part)))
+                        .getFirst()
+                        .bytes())
+                .toList();
+
+        Segment merged = Segment.open(SegmentSource.of(merger.mergeInMemory(schema, sources)));
+
+        assertThat(merged.getRowGroupCount()).isGreaterThan(2);
+        assertThat(RandomTable.readRows(merged, columns)).isEqualTo(rows);
     }
 
     @Test
