@@ -29,7 +29,7 @@ The wrong guess was that `information_schema` with MySQL's columns would be enou
 `getTables` failed because it filters on an alias with `HAVING` and no `GROUP BY`, and MariaDB's `getColumns` failed on
 `CONVERT(x, UNSIGNED INTEGER)`. Their sources showed two more: `COLLATE`, and `IS_NULLABLE = 'yes'`, which would have
 reported every column as NOT NULL without an error, because Cinder compares text by bytes. Collations in the engine
-would serve only these queries, so `DriverMetadataQueries` rewrites the four constructs. A new driver release may need
+would serve only these queries, so `DriverMetadataQueries` rewrites all but `CONVERT`, which the parser has since gained. A new driver release may need
 another rewrite.
 
 ## A limit that was missing

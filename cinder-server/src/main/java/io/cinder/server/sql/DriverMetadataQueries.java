@@ -16,7 +16,6 @@ final class DriverMetadataQueries {
                     "(?s)^(.*) HAVING (TABLE_TYPE IN .*) ORDER BY TABLE_TYPE, TABLE_SCHEMA, TABLE_NAME$",
                     "SELECT * FROM ($1) AS listed WHERE $2 ORDER BY TABLE_TYPE, TABLE_CAT, TABLE_SCHEM, TABLE_NAME"),
             // MariaDB Connector/J
-            new Rewrite("CONVERT \\((CASE .*? END), UNSIGNED INTEGER\\)", "CAST($1 AS UNSIGNED INTEGER)"),
             new Rewrite("IF\\(IS_NULLABLE = 'yes'", "IF(IS_NULLABLE = 'YES'"));
 
     private record Rewrite(String regex, String replacement) {}

@@ -20,7 +20,7 @@ public final class UnsupportedStatements {
         tokens.refuse("each statement commits by itself", "SAVEPOINT", "LOCK TABLES", "UNLOCK TABLES", "XA");
         tokens.refuse("use the prepared statements of the client driver", "PREPARE", "EXECUTE");
         tokens.refuse("grant privileges to users directly", "CREATE ROLE", "DROP ROLE");
-        tokens.refuse("use EXPLAIN followed by a query", "EXPLAIN ANALYZE");
+        tokens.refuse("explain its query alone", "EXPLAIN INSERT", "EXPLAIN ANALYZE INSERT");
         tokens.refuse(
                 "compaction and repair are automatic, and plans use no statistics", "ANALYZE", "OPTIMIZE", "REPAIR");
         if (Stream.of("CREATE", "DROP", "ALTER", "SHOW", "ADMIN", "RENAME", "CALL")
