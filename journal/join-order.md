@@ -25,3 +25,6 @@ table may be held needlessly.
 With guessed selectivities, the planner cannot know whether a filtered input is small enough to send. So it marks every input that may be, and
 the receiving node reads each up to its limit. The fragment is cut below the first input that exceeds it, and the remaining steps run locally on
 the rows already read. A wrong guess thus costs no second scan. Each task of a scan builds its own hash tables, so a large input lowers the number of tasks.
+
+A scan's task kept its thread until it had a page. An accidental many-to-many join used to occupy one thread of one node, and would now have
+occupied every scan thread of the cluster until its timeout. Tasks therefore return to the queue after a time slice.

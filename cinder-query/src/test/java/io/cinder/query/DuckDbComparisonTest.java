@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -51,6 +52,8 @@ class DuckDbComparisonTest {
                     "DUPLICATE KEY (id) PARTITION BY date_trunc('day', d) DISTRIBUTED BY HASH (k, s) BUCKETS 3");
             for (String template : QueryGenerator.TEMPLATES) {
                 for (int index = 0; index < QUERIES_PER_TEMPLATE; index++) {
+                    // In every second query, each batch ends a time slice.
+                    cluster.setTimePerClockRead(Duration.ofMillis(index % 2 * 20L));
                     String sql = generator.generateQuery(template);
                     findMismatch(sql, readOracleRows(oracle, sql))
                             .ifPresent(mismatch -> mismatches.add(sql + "\n    " + mismatch));

@@ -76,6 +76,8 @@ class QuerySyntaxTest {
         assertThat(cluster.queryRows(sql.formatted(1), session, 5L, 7L, 1L)).containsExactly("6|6");
         assertThat(cluster.queryRows(sql.formatted(2), session, 5L, 7L, 1L)).containsExactly("8|4");
         assertThat(cluster.queryRows(sql.formatted(2), session, 5L, 7L, 2L)).containsExactly("8|4", "7|5");
+        assertThat(cluster.queryRows("SELECT id FROM t ORDER BY 1 DESC, 'x'")).containsExactly("3", "2", "1");
+        assertThat(cluster.queryRows("SELECT id FROM t ORDER BY 'x' DESC, 1")).containsExactly("1", "2", "3");
     }
 
     @Test

@@ -40,6 +40,8 @@ final class SimulatedQueryCluster {
     final QueryEngine engine;
     private final List<PrometheusRegistry> registries = new ArrayList<>();
     private boolean isSimulating;
+    private long nanosPerClockRead;
+    private long extraNanos;
 
     SimulatedQueryCluster(long seed, QueryConfig config) {
         this(seed, config, List.of(0, 0, 0, 0));
@@ -118,6 +120,11 @@ final class SimulatedQueryCluster {
         });
     }
 
+    /// Lets time pass within tasks, which otherwise take none.
+    void setTimePerClockRead(Duration duration) {
+        nanosPerClockRead = duration.toNanos();
+    }
+
     double sumGauges(String name) {
         return registries.stream()
                 .flatMap(registry -> registry.scrape().stream())
@@ -186,7 +193,8 @@ final class SimulatedQueryCluster {
 
         @Override
         public long getNanoTime() {
-            return delegate.getNanoTime();
+            extraNanos += nanosPerClockRead;
+            return delegate.getNanoTime() + extraNanos;
         }
     }
 }

@@ -2,6 +2,7 @@ package io.cinder.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ class TopGroupsTest {
     @Test
     void readsOnlyCandidatesInSecondScan() {
         loadRows((_, group) -> 1_000_000 / (group + 1));
+        cluster.setTimePerClockRead(Duration.ofMillis(20));
 
         assertThat(cluster.queryRows(QUERY)).containsExactly("NULL|3|3000000", "g1|3|1500000", "g2|3|999999");
         assertThat(cluster.listGatheredRowCounts(QUERY, "t")).containsExactly(1_500L, 9L);

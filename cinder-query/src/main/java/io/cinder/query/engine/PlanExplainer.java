@@ -7,7 +7,6 @@ import io.cinder.query.operator.Operator;
 import io.cinder.query.operator.StepProfile;
 import io.cinder.query.plan.PlanFormatter;
 import io.cinder.query.plan.PlanNode;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.ToIntFunction;
 /// Creates the results of `EXPLAIN` and `EXPLAIN ANALYZE`.
@@ -30,6 +29,6 @@ record PlanExplainer(ToIntFunction<PlanNode.Gather> countTablets) {
     private static Operator createResult(List<String> lines) {
         ColumnBatch batch = ColumnBatch.create(List.of(DataType.STRING), lines.size());
         lines.forEach(line -> batch.addRow(List.of(line)));
-        return new ArrayDeque<>(List.of(batch))::poll;
+        return Operator.ofBatch(batch);
     }
 }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Parses and plans one query, and takes a snapshot whose tables and views are those of the plan. Its methods block.
@@ -47,9 +46,9 @@ record QueryResolver(
     /// Plans with the cached catalog, and starts again if the snapshot shows that a table or a view has changed.
     ResolvedQuery resolveQuery(String sql, List<? extends @Nullable Object> parameters, MemoryAccount memory) {
         var tokens = new TokenCursor(sql);
-        Function<Catalog, CatalogPlan> planQuery = catalog -> planQuery(tokens, parameters, catalog, memory);
+
         while (true) {
-            CatalogPlan planned = planWithNewestCatalog(planQuery);
+            CatalogPlan planned = planWithNewestCatalog(tokens, parameters, memory);
             if (planned.names().isEmpty()) {
                 return new ResolvedQuery(planned.query(), planned.plan(), 0, Map.of());
             }
@@ -76,25 +75,31 @@ record QueryResolver(
         }
     }
 
-    private CatalogPlan planWithNewestCatalog(Function<Catalog, CatalogPlan> planQuery) {
+    private CatalogPlan planWithNewestCatalog(
+            TokenCursor tokens, List<? extends @Nullable Object> parameters, MemoryAccount memory) {
+        Set<TableName> names = new LinkedHashSet<>();
         Catalog catalog = metadata.getCachedCatalog();
         try {
-            return planQuery.apply(catalog);
+            return planQuery(tokens, parameters, catalog, memory, names);
         } catch (CinderException failure) {
             // An unknown name may be newer than the cached catalog.
-            Catalog current = failure.getCode() == ErrorCode.SYNTAX_ERROR
+            Catalog current = names.isEmpty() || failure.getCode() == ErrorCode.SYNTAX_ERROR
                     ? catalog
                     : takeSnapshot(List.of()).catalog();
             if (current.version() == catalog.version()) {
                 throw failure;
             }
-            return planQuery.apply(current);
+            return planQuery(tokens, parameters, current, memory, new LinkedHashSet<>());
         }
     }
 
+    /// @param names gets each name as it is authorized
     private CatalogPlan planQuery(
-            TokenCursor tokens, List<? extends @Nullable Object> parameters, Catalog catalog, MemoryAccount memory) {
-        Set<TableName> names = new LinkedHashSet<>();
+            TokenCursor tokens,
+            List<? extends @Nullable Object> parameters,
+            Catalog catalog,
+            MemoryAccount memory,
+            Set<TableName> names) {
         QueryEnvironment.TableResolver resolveTable = (databaseName, name, enclosingView) -> {
             if (systemTables.containsDatabase(databaseName)) {
                 return Optional.empty();

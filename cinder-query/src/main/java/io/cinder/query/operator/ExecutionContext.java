@@ -9,9 +9,13 @@ import java.util.List;
 /// The limits and the profile of an operator. One thread at a time.
 ///
 /// @param activityCheck throws once the query is cancelled or has timed out
-public record ExecutionContext(MemoryAccount memory, Runnable activityCheck, StepProfile profile) {
+public record ExecutionContext(MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice, StepProfile profile) {
     public ExecutionContext(MemoryAccount memory, Runnable activityCheck) {
-        this(memory, activityCheck, StepProfile.createRoot());
+        this(memory, activityCheck, TimeSlice.createUnlimited());
+    }
+
+    public ExecutionContext(MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice) {
+        this(memory, activityCheck, timeSlice, StepProfile.createRoot());
     }
 
     public void checkActive() {
@@ -20,7 +24,11 @@ public record ExecutionContext(MemoryAccount memory, Runnable activityCheck, Ste
 
     /// Returns a context whose memory can be released separately.
     ExecutionContext openChild() {
-        return new ExecutionContext(memory.openChild(), activityCheck, profile);
+        return new ExecutionContext(memory.openChild(), activityCheck, timeSlice, profile);
+    }
+
+    ExecutionContext withProfile(StepProfile newProfile) {
+        return new ExecutionContext(memory, activityCheck, timeSlice, newProfile);
     }
 
     /// Returns evaluators that charge their vectors and strings to this context.

@@ -1,8 +1,7 @@
 package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
-import java.util.ArrayDeque;
-import java.util.List;
+import io.cinder.query.plan.PlanNode;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,21 +21,25 @@ final class GroupingOperator implements Operator {
     }
 
     private final Operator input;
+    private final PlanNode plan;
     private final boolean isPartial;
     private final Function<ExecutionContext, State> createState;
     private final ExecutionContext context;
     private final long maxStateBytes;
     private ExecutionContext stateContext;
+    private @Nullable State unfinishedState;
     private Operator output = EMPTY;
     private boolean isInputFinished;
 
     /// @param isPartial whether a large state is returned, as one batch, and replaced by an empty one
     GroupingOperator(
             Operator input,
+            PlanNode plan,
             boolean isPartial,
             ExecutionContext context,
             Function<ExecutionContext, State> createState) {
         this.input = input;
+        this.plan = plan;
         this.isPartial = isPartial;
         this.createState = createState;
         this.context = context;
@@ -51,8 +54,6 @@ final class GroupingOperator implements Operator {
         ColumnBatch batch = output.readBatch();
         while (batch == null && !isInputFinished) {
             output = EMPTY;
-            stateContext.memory().close();
-            stateContext = context.openChild();
             output = aggregateInput();
             batch = output.readBatch();
         }
@@ -60,7 +61,8 @@ final class GroupingOperator implements Operator {
     }
 
     private Operator aggregateInput() {
-        State state = createState.apply(stateContext);
+        State state = unfinishedState == null ? openState() : unfinishedState;
+        unfinishedState = null;
         do {
             ColumnBatch batch = input.readBatch();
             if (batch == null) {
@@ -68,10 +70,24 @@ final class GroupingOperator implements Operator {
                 break;
             }
             state.addBatch(batch);
-        } while (stateContext.memory().getUsedBytes() < maxStateBytes);
+            if (context.timeSlice().isExpired() && hasRoom()) {
+                unfinishedState = state;
+                return Operator.ofBatch(ColumnBatch.create(plan.getTypes(), 0));
+            }
+        } while (hasRoom());
         ColumnBatch groups = state.getResult();
 
         // The groups of a partial aggregation are encoded next, which divides them without a copy.
-        return isPartial ? new ArrayDeque<>(List.of(groups))::poll : new SliceOperator(groups);
+        return isPartial ? Operator.ofBatch(groups) : new SliceOperator(groups);
+    }
+
+    private State openState() {
+        stateContext.memory().close();
+        stateContext = context.openChild();
+        return createState.apply(stateContext);
+    }
+
+    private boolean hasRoom() {
+        return stateContext.memory().getUsedBytes() < maxStateBytes;
     }
 }

@@ -18,6 +18,10 @@ public interface Operator {
     @Nullable
     ColumnBatch readBatch();
 
+    static Operator ofBatch(ColumnBatch batch) {
+        return new ArrayDeque<>(List.of(batch))::poll;
+    }
+
     static Operator concatenateOperators(List<Operator> operators) {
         Queue<Operator> inputs = new ArrayDeque<>(operators);
         return () -> {

@@ -65,10 +65,8 @@ public final class OperatorFactory {
     }
 
     private Operator startStep(PlanNode node, ExecutionContext parent) {
-        var context = new ExecutionContext(
-                rootContext.memory().openChild(),
-                rootContext.activityCheck(),
-                parent.profile().addChild(node));
+        ExecutionContext context =
+                rootContext.openChild().withProfile(parent.profile().addChild(node));
         context.memory().addBytes(getOutputBytes(node));
         long startNanos = nanoClock.getAsLong();
         Operator operator = createStep(node, context, input -> createOperator(input, context));
@@ -99,10 +97,14 @@ public final class OperatorFactory {
                 new MergeAggregateOperator(inputs.apply(aggregate.input()), aggregate, context, runInParallel);
             case PlanNode.Aggregate step ->
                 new GroupingOperator(
-                        inputs.apply(step.input()), step.partial(), context, child -> new AggregateState(step, child));
+                        inputs.apply(step.input()),
+                        step,
+                        step.partial(),
+                        context,
+                        child -> new AggregateState(step, child));
             case PlanNode.TopRows top ->
                 new GroupingOperator(
-                        inputs.apply(top.input()), top.partial(), context, child -> new TopRowsState(top, child));
+                        inputs.apply(top.input()), top, top.partial(), context, child -> new TopRowsState(top, child));
             case PlanNode.TopGroups top -> new TopGroupsOperator(top, context, inputs, runInParallel);
             case PlanNode.TruncateGroups step -> new TruncateGroupsOperator(inputs.apply(step.input()), step, context);
             case PlanNode.Sort sort -> new SortOperator(inputs.apply(sort.input()), sort, context);

@@ -13,6 +13,8 @@ final class SortOperator implements Operator {
     private final RowOrder order;
     private final long limit;
     private final ExecutionContext context;
+    private RowBuffer buffer;
+    private boolean isTruncated;
     private @Nullable Operator output;
 
     SortOperator(Operator input, PlanNode.Sort sort, ExecutionContext context) {
@@ -21,40 +23,42 @@ final class SortOperator implements Operator {
         this.order = new RowOrder(sort.keys());
         this.limit = sort.limit();
         this.context = context;
+        buffer = new RowBuffer(types, context);
     }
 
     @Override
     public @Nullable ColumnBatch readBatch() {
-        if (output == null) {
-            output = sortInput();
+        while (output == null) {
+            ColumnBatch batch = limit == 0 ? null : input.readBatch();
+            if (batch == null) {
+                output = new SliceOperator(buffer.getRows(), order.sortRows(buffer.getRows(), limit, context));
+            } else {
+                addBatch(batch);
+                if (context.timeSlice().isExpired()) {
+                    return ColumnBatch.create(types, 0);
+                }
+            }
         }
         return output.readBatch();
     }
 
-    private Operator sortInput() {
-        var buffer = new RowBuffer(types, context);
-        boolean isTruncated = false;
-        ColumnBatch batch;
-        while (limit > 0 && (batch = input.readBatch()) != null) {
-            if (isTruncated) {
-                buffer.appendRows(batch, order.selectPrecedingRows(batch, buffer.getRows(), (int) limit - 1));
-            } else {
-                buffer.appendRows(batch, order.selectCandidates(batch, limit));
-            }
-            if (buffer.getRowCount() / 2 >= limit) {
-                buffer = keepFirstRows(buffer);
-                isTruncated = true;
-            }
+    private void addBatch(ColumnBatch batch) {
+        buffer.appendRows(
+                batch,
+                isTruncated
+                        ? order.selectPrecedingRows(batch, buffer.getRows(), (int) limit - 1)
+                        : order.selectCandidates(batch, limit));
+        if (buffer.getRowCount() / 2 >= limit) {
+            keepFirstRows();
+            isTruncated = true;
         }
-        return new SliceOperator(buffer.getRows(), order.sortRows(buffer.getRows(), limit, context));
     }
 
     /// Replaces `buffer` by one with its first `limit` rows, in order.
-    private RowBuffer keepFirstRows(RowBuffer buffer) {
-        try (buffer) {
-            var firstRows = new RowBuffer(types, context);
-            firstRows.appendRows(buffer.getRows(), order.sortRows(buffer.getRows(), limit, context));
-            return firstRows;
+    private void keepFirstRows() {
+        try (RowBuffer previous = buffer) {
+            buffer = new RowBuffer(types, context);
+            buffer.appendRows(previous.getRows(), order.sortRows(previous.getRows(), limit, context));
         }
     }
 }

@@ -53,6 +53,9 @@ final class TruncateGroupsOperator implements Operator {
         if (groups == null) {
             return null;
         }
+        if (groups.getRowCount() == 0) {
+            return appendErrorBound(groups, 0);
+        }
         batchMemory.ensureSizeBytes(MemoryAccount.getVectorBytes(DataType.BIGINT, groups.getRowCount()));
         long batchScannedCount = context.profile().sumScannedRows() - scannedRowCount;
         scannedRowCount += batchScannedCount;

@@ -11,6 +11,7 @@ import io.cinder.query.CpuMeter;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
+import io.cinder.query.operator.TimeSlice;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
@@ -49,7 +50,7 @@ final class ScanExecution {
     private final List<ScanTask> tasks = new ArrayList<>();
 
     /// The runs of tasks for the page that is being computed.
-    private final List<CompletableFuture<Void>> taskRuns = new ArrayList<>();
+    private final List<CompletableFuture<Boolean>> taskRuns = new ArrayList<>();
     private final Queue<ByteBuffer> unsentBatches = new ArrayDeque<>();
     private long unsentBytes;
     private @Nullable RowGroupQueue rowGroups;
@@ -195,16 +196,33 @@ final class ScanExecution {
         return new ScanTask(
                 request.fragment(),
                 requireNonNull(rowGroups),
-                new ExecutionContext(memory, this::checkOpen),
+                new ExecutionContext(memory, this::checkOpen, new TimeSlice(environment.scheduler()::getNanoTime)),
                 environment.scheduler()::getNanoTime);
     }
 
     private void runTask(ScanTask task, int maxPageBytes) {
-        taskRuns.add(workers.submitTask(() -> cpuMeter.measureWork(() -> task.readBatches(maxPageBytes)))
-                .thenAccept(batches -> {
+        taskRuns.add(new CompletableFuture<>());
+        runTimeSlice(task, maxPageBytes, 0, taskRuns.getLast());
+    }
+
+    /// @param earlierBytes what the earlier slices of this run have returned
+    private void runTimeSlice(ScanTask task, int maxPageBytes, long earlierBytes, CompletableFuture<Boolean> run) {
+        var _ = workers.submitTask(() -> cpuMeter.measureWork(() -> task.readBatches(maxPageBytes)))
+                .whenComplete((batches, failure) -> {
+                    if (failure != null) {
+                        run.completeExceptionally(failure);
+                        return;
+                    }
+                    long sizeBytes =
+                            batches.stream().mapToLong(ByteBuffer::remaining).sum();
                     unsentBatches.addAll(batches);
-                    batches.forEach(batch -> unsentBytes += batch.remaining());
-                }));
+                    unsentBytes += sizeBytes;
+                    if (task.isFinished() || earlierBytes + sizeBytes >= maxPageBytes) {
+                        run.complete(true);
+                    } else {
+                        runTimeSlice(task, maxPageBytes, earlierBytes + sizeBytes, run);
+                    }
+                });
     }
 
     /// Also waits for the tasks that are added meanwhile.

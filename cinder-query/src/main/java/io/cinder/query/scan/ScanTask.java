@@ -10,6 +10,7 @@ import io.cinder.query.operator.Operator;
 import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.operator.StepProfile;
 import io.cinder.query.operator.StepStatistics;
+import io.cinder.query.operator.TimeSlice;
 import io.cinder.query.plan.PlanNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
 final class ScanTask {
     private final MemoryAccount memory;
     private final StepProfile profile;
+    private final TimeSlice timeSlice;
     private final Supplier<Operator> operator;
     private Iterator<BatchCodec.Part> parts = Collections.emptyIterator();
     private boolean isFinished;
@@ -30,6 +32,7 @@ final class ScanTask {
     ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context, LongSupplier nanoClock) {
         memory = context.memory();
         profile = context.profile();
+        timeSlice = context.timeSlice();
         var factory = new OperatorFactory(
                 context,
                 nanoClock,
@@ -43,9 +46,11 @@ final class ScanTask {
         return isFinished;
     }
 
-    /// Returns batches of at least `pageBytes` in total unless the task finishes, and charges them to the scan. Blocks.
+    /// Returns batches of at least `pageBytes` in total, unless the task or its time slice ends, and charges them to
+    /// the scan. Blocks.
     List<ByteBuffer> readBatches(int pageBytes) {
         List<ByteBuffer> batches = new ArrayList<>();
+        timeSlice.restart();
         for (long sizeBytes = 0; !isFinished && sizeBytes < pageBytes; ) {
             if (parts.hasNext()) {
                 batches.add(EncodedBatches.encodePart(parts.next(), memory));
@@ -54,6 +59,9 @@ final class ScanTask {
                 ColumnBatch batch = operator.get().readBatch();
                 isFinished = batch == null;
                 parts = batch == null ? Collections.emptyIterator() : BatchCodec.splitBatch(batch, pageBytes);
+                if (timeSlice.isExpired()) {
+                    break;
+                }
             }
         }
         return batches;

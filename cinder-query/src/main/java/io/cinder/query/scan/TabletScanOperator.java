@@ -46,7 +46,7 @@ final class TabletScanOperator implements Operator {
                     return null;
                 }
                 batches = reader.openRowGroup(rowGroup);
-            } else if (batch.getRowCount() > 0) {
+            } else if (batch.getRowCount() > 0 || context.timeSlice().isExpired()) {
                 return batch;
             }
         }

@@ -48,6 +48,7 @@ final class ParseContext {
     /// Equal constants share an index, so that Calcite can match a select item with a GROUP BY expression.
     SqlNode addConstant(Constant constant) {
         int index = constantIndexes.computeIfAbsent(constant, _ -> constantIndexes.size());
+        treeNumbers.append('$');
         return SyntaxNodes.createCall(SyntaxNodes.CONSTANT, addNumber(index));
     }
 
