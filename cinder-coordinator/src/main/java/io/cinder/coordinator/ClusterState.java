@@ -6,13 +6,16 @@ import io.cinder.coordinator.backup.RestoreCommands;
 import io.cinder.coordinator.balance.MembershipCommands;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
+import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.correction.EarlierSnapshotReader;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.correction.VersionHistory;
+import io.cinder.coordinator.ddl.AuditLog;
 import io.cinder.coordinator.ddl.CatalogCommands;
 import io.cinder.coordinator.ddl.PurgeCommands;
+import io.cinder.coordinator.ddl.RecycleBinCommands;
 import io.cinder.coordinator.ddl.RemovalCommands;
 import io.cinder.coordinator.ddl.SchemaChanges;
 import io.cinder.coordinator.fileload.FileLoadCommands;
@@ -33,6 +36,7 @@ import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.LayoutCondition;
 import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.coordinator.transaction.Overwrites;
 import io.cinder.coordinator.transaction.QuorumCheck;
 import io.cinder.coordinator.transaction.TransactionCommands;
 import io.cinder.coordinator.transaction.TransactionCommitter;
@@ -55,6 +59,8 @@ record ClusterState(
         NodeRegistry nodes,
         CatalogState catalog,
         TabletDirectory tablets,
+        RecycleBin recycleBin,
+        RecycleBinCommands recycleBinCommands,
         PublishFeed feed,
         BindingRecords bindingRecords,
         LabelTable labels,
@@ -78,6 +84,7 @@ record ClusterState(
         var catalog = new CatalogState(store);
         var versions = new TabletVersions(store, catalog);
         var tablets = new TabletDirectory(store, catalog, versions);
+        var recycleBin = new RecycleBin(store, catalog, tablets);
         var feed = new PublishFeed(store, config.publishFeedBytes());
         var versionHistory = new VersionHistory(store, handlers, catalog, tablets);
         var removals = new RowRemovals(store, tablets, versionHistory);
@@ -90,13 +97,26 @@ record ClusterState(
         var conflicts = new TwoPhaseConflicts(transactions, tablets);
         var tabletRemover = new TabletRemover(handlers, tablets, feed);
 
+        var overwrites = new Overwrites(store, catalog, tablets, allocator, recycleBin, removals, conflicts);
+        transactions.addCloseListener(overwrites::discardPartitions);
         var committer = new TransactionCommitter(
-                store, catalog, transactions, history, labels, new QuorumCheck(nodes, tablets), bindingRecords);
+                store,
+                catalog,
+                transactions,
+                history,
+                labels,
+                new QuorumCheck(nodes, tablets),
+                bindingRecords,
+                overwrites);
         committer.addCondition(new LayoutCondition(catalog, tablets));
+        committer.addCondition(overwrites);
         handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
 
-        new CatalogCommands(catalog, tablets, allocator, conflicts).registerHandlers(handlers);
-        var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions);
+        var recycleBinCommands = new RecycleBinCommands(store, catalog, recycleBin, conflicts);
+        recycleBinCommands.registerHandlers(handlers);
+        new AuditLog(store).registerHandlers(handlers);
+        new CatalogCommands(catalog, recycleBin, allocator, conflicts).registerHandlers(handlers);
+        var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites);
         transactionCommands.registerHandlers(handlers);
         new DeferredBeginCommands(store, nodes, catalog, transactions).registerHandlers(handlers, committer, history);
         var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
@@ -104,7 +124,7 @@ record ClusterState(
         var users = new UserRegistry(store);
         users.registerHandlers(handlers);
         var authorizer = new JobAuthorizer(users, catalog);
-        var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets);
+        var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets, recycleBin);
         reaper.addLoaderExemption(fileLoads::isRunning);
         new FileLoadCommands(
                         store, catalog, allocator, transactionCommands, committer, fileLoads, conflicts, authorizer)
@@ -130,9 +150,9 @@ record ClusterState(
         new RestoreCommands(store, catalog, tablets, allocator, labels.getBackups(), routineLoads, backupJobs)
                 .registerHandlers(handlers, committer);
         new RemovalCommands(store, catalog, labels, transactions, history, removals).registerHandlers(handlers);
-        new PurgeCommands(store, catalog, tablets, transactions, nodes, bindingRecords, removals)
+        new PurgeCommands(store, catalog, recycleBin, tablets, transactions, nodes, bindingRecords, removals)
                 .registerHandlers(handlers);
-        new EarlierSnapshotReader(catalog, versionHistory, removals).registerHandlers(handlers);
+        new EarlierSnapshotReader(catalog, recycleBin, versionHistory, removals).registerHandlers(handlers);
         new ClusterSnapshotReader(store, catalog, nodes, removals).registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions).registerHandlers(handlers);
         new AssignmentReader(
@@ -145,6 +165,8 @@ record ClusterState(
                 nodes,
                 catalog,
                 tablets,
+                recycleBin,
+                recycleBinCommands,
                 feed,
                 bindingRecords,
                 labels,

@@ -48,6 +48,14 @@ final class CoordinatorMetrics {
                 "binding_records",
                 "Commits that a majority of replicas has not yet bound durably",
                 state -> state.bindingRecords().getRetainedCount());
+        addStateGauge(
+                "recycle_bin_entries",
+                "Entries of the recycle bin",
+                state -> state.recycleBin().getEntries().size());
+        addStateGauge(
+                "early_expiry_time_seconds",
+                "The Unix time at which the recycle bin last lost an entry before its retention ended, or 0",
+                state -> state.recycleBinCommands().getEarlyExpiryEpochMillis() / 1000);
         addStateGauge("replicas", "Assigned replicas", state -> state.tablets().getReplicaCount());
         addStateGauge(
                 "moving_tablets",

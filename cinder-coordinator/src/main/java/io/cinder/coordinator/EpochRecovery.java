@@ -53,7 +53,7 @@ final class EpochRecovery {
         List.copyOf(transactions.getTransactions())
                 .forEach(transaction ->
                         transactions.abortTransaction(transaction, "The coordinators were recovered with data loss"));
-        catalog.streamTables().toList().forEach(this::skipColumnIds);
+        catalog.listRetainedTables().forEach(this::skipColumnIds);
         store.incrementEpoch();
     }
 

@@ -4,6 +4,7 @@ import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.ddl.PartitionExpirer;
+import io.cinder.coordinator.ddl.RecycleBinExpirer;
 import io.cinder.coordinator.fileload.FileLoadScheduler;
 import io.cinder.coordinator.label.LabelSweeper;
 import io.cinder.coordinator.machine.CommandBatcher;
@@ -105,6 +106,13 @@ final class LeaderTerm {
                 fileLoadScheduler,
                 new PartitionExpirer(
                         environment, state.catalog(), state.fileLoads()::isLoadingTable, state.conflicts()),
+                new RecycleBinExpirer(
+                        state.recycleBin(),
+                        state.nodes(),
+                        state.tablets(),
+                        heartbeats,
+                        usage,
+                        config.snapshotRetention()),
                 new BindingReleaser(state.bindingRecords(), state.tablets(), heartbeats),
                 new NodeEvacuator(
                         state.nodes(), state.tablets(), heartbeats, usage, moves, config.replacementGracePeriod()),

@@ -55,7 +55,7 @@ class CatalogTest {
     void keepsTabletsOfDroppedDatabaseForRemovalDelay() {
         ScriptedNode node = cluster.nodes.getFirst();
         cluster.commitLoad(table, "batch", 0);
-        cluster.call(new DropDatabase(cluster.createRequestId(), "retail", false, false));
+        cluster.call(new DropDatabase(cluster.createRequestId(), "retail", false, /* force= */ true));
         var poll = node.pollFollower(cluster.group.getLastIndex());
         cluster.group.electReloadedLeader();
         cluster.advanceSeconds(4);

@@ -205,7 +205,10 @@ final class CoordinatorFixture {
 
     /// Begins a load of one row into every tablet of the partition, and returns its commit with all acknowledgements.
     CommitTransaction prepareLoad(TableDescriptor table, @Nullable String label, long partitionKey) {
-        BeginTransaction begin = createBegin(table, label);
+        return prepareLoad(createBegin(table, label), partitionKey);
+    }
+
+    CommitTransaction prepareLoad(BeginTransaction begin, long partitionKey) {
         TransactionId transactionId = beginLoad(begin).transactionId();
         List<TabletManifest> manifests =
                 call(new CreatePartitions(transactionId, List.of(partitionKey)))
@@ -218,7 +221,7 @@ final class CoordinatorFixture {
         var counters = new LoadCounters(manifests.size(), 0, 0, 100);
         return acknowledgeBy(
                 new CommitTransaction(
-                        transactionId, table.id(), begin.label(), 1, FINGERPRINT, counters, manifests, List.of()),
+                        transactionId, begin.tableId(), begin.label(), 1, FINGERPRINT, counters, manifests, List.of()),
                 nodes);
     }
 

@@ -180,7 +180,7 @@ class CorrectionTest {
     }
 
     private void truncateTable() {
-        cluster.call(new TruncateTable(cluster.createRequestId(), "retail", "sales", List.of(), false));
+        cluster.call(new TruncateTable(cluster.createRequestId(), "retail", "sales", List.of(), /* force= */ true));
     }
 
     private void revertLoad(CommitTransaction load) {

@@ -61,7 +61,7 @@ class LabelTest {
         for (int index = 0; index < 600; index++) {
             cluster.commitLoad(table, "batch-" + index, 0);
         }
-        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, false));
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, /* force= */ true));
         assertThat(cluster.readLabel(table, "batch-1").state()).isEqualTo(LabelState.UNKNOWN);
 
         cluster.commitLoad(cluster.createTable("sales", 1), "batch-1", 0);
@@ -81,7 +81,7 @@ class LabelTest {
         cluster.advanceSeconds(10);
         assertThat(store.getScanCount(Keyspace.LABELS)).isEqualTo(initialScanCount);
 
-        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, false));
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, /* force= */ true));
         cluster.advanceSeconds(1);
         assertThat(cluster.group.getLeader().countRecords(Keyspace.LABELS)).isZero();
     }

@@ -30,6 +30,7 @@ final class ScriptedNode {
     boolean silent;
     Heartbeat.SizeReport sizeReport = Heartbeat.SizeReport.EMPTY;
     long capacityBytes = 1L << 40;
+    int usablePercent = 50;
     int supportedFeatureLevel = FeatureLevel.SUPPORTED;
     long maxReportedIndex = Long.MAX_VALUE;
     long maxDurableIndex = Long.MAX_VALUE;
@@ -89,7 +90,7 @@ final class ScriptedNode {
                 logIndex,
                 Math.min(logIndex, maxDurableIndex),
                 1,
-                capacityBytes / 2,
+                capacityBytes * usablePercent / 100,
                 capacityBytes,
                 new Heartbeat.GapReport(baseSequenceNumber, changed, List.of()),
                 supportedFeatureLevel,

@@ -17,10 +17,12 @@ import io.cinder.server.console.ConsoleRoutes;
 import io.cinder.server.console.PushStatistics;
 import io.cinder.server.correction.CorrectionExecutor;
 import io.cinder.server.fileload.FileLoadExecutor;
+import io.cinder.server.history.AuditTable;
 import io.cinder.server.history.LoadHistory;
 import io.cinder.server.history.RejectedRowLog;
 import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
+import io.cinder.server.insert.CreateTableAsExecutor;
 import io.cinder.server.insert.InsertExecutor;
 import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.DiscoveryRoutes;
@@ -38,6 +40,7 @@ import io.cinder.server.sql.IgnoredHints;
 import io.cinder.server.sql.InformationSchema;
 import io.cinder.server.sql.NodeExecutor;
 import io.cinder.server.sql.QueryExecutor;
+import io.cinder.server.sql.RecycleBinExecutor;
 import io.cinder.server.sql.SessionExecutor;
 import io.cinder.server.sql.ShowExecutor;
 import io.cinder.server.sql.SlowQueryLog;
@@ -46,12 +49,14 @@ import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
 import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.CorrectionStatement;
+import io.cinder.sql.statement.CreateTableAsStatement;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.FileLoadParser;
 import io.cinder.sql.statement.IndexStatement;
 import io.cinder.sql.statement.InsertParser;
 import io.cinder.sql.statement.NodeStatement;
 import io.cinder.sql.statement.QueryStatement;
+import io.cinder.sql.statement.RecycleBinStatement;
 import io.cinder.sql.statement.RoutineLoadParser;
 import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
@@ -173,16 +178,21 @@ public final class NodeServer {
 
         statements.registerFamily(
                 RoutineLoadParser::parseStatement, new RoutineLoadExecutor(this::connectToKafka, cipher));
+        statements.registerFamily(RecycleBinStatement::parseStatement, new RecycleBinExecutor());
         statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node));
+        var inserts = new InsertExecutor(pushes, queries);
+        statements.registerFamily(
+                CreateTableAsStatement::parseStatement, new CreateTableAsExecutor(queries, inserts, node));
         statements.registerFamily(DdlParser::parseStatement, new DdlExecutor());
         statements.registerFamily(IndexStatement::parseStatement, IgnoredHints::executeStatement);
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
-        statements.registerFamily(InsertParser::parseStatement, new InsertExecutor(pushes, queries));
+        statements.registerFamily(InsertParser::parseStatement, inserts);
         statements.registerFamily(CorrectionStatement::parseStatement, new CorrectionExecutor(queries, node));
         var history = new LoadHistory(node, process.authenticator);
         statements.registerFamily(ShowTransactionStatement::parseStatement, history);
         engine.registerSystemTable(history.createSystemTable());
+        engine.registerSystemTable(new AuditTable(node, process.authenticator).createSystemTable());
         new InformationSchema(engine, node, process.authenticator).registerTables();
         return statements;
     }

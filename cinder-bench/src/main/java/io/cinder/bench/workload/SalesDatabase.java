@@ -83,7 +83,7 @@ public final class SalesDatabase implements AutoCloseable {
     }
 
     public void drop() {
-        client.executeQuery(null, "DROP DATABASE IF EXISTS " + name);
+        client.executeQuery(null, "DROP DATABASE IF EXISTS " + name + " FORCE");
     }
 
     @Override

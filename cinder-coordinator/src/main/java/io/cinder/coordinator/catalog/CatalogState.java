@@ -17,10 +17,12 @@ import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +40,14 @@ public final class CatalogState {
     /// The log index at which an upgrade shared the tablets of existing tables, or 0.
     private final StoredCounter sharingIndex;
 
-    private final Map<DatabaseId, DatabaseDescriptor> databases = new LinkedHashMap<>();
+    private final Map<DatabaseId, DatabaseDescriptor> databases =
+            new TreeMap<>(Comparator.comparingLong(DatabaseId::value));
 
     /// In the order of their IDs, dropped ones included.
     private final Map<TableId, TableState> tables = new LinkedHashMap<>();
 
     private final List<Runnable> changeListeners = new ArrayList<>();
+    private final List<Runnable> renameListeners = new ArrayList<>();
     private @Nullable Catalog cachedCatalog;
 
     public CatalogState(StateStore store) {
@@ -88,6 +92,20 @@ public final class CatalogState {
                 .filter(table -> !table.getStored().dropped());
     }
 
+    /// Returns the table if it is in the catalog or can be recovered.
+    public Optional<TableState> findRetainedTable(TableId tableId) {
+        return Optional.ofNullable(tables.get(tableId)).filter(CatalogState::isRetained);
+    }
+
+    /// See [#findRetainedTable].
+    public List<TableState> listRetainedTables() {
+        return tables.values().stream().filter(CatalogState::isRetained).toList();
+    }
+
+    private static boolean isRetained(TableState table) {
+        return !table.getStored().dropped() || table.isRecycled();
+    }
+
     /// Throws `TABLE_NOT_FOUND` if the table is dropped.
     public TableState getTable(TableId tableId) {
         return findTable(tableId)
@@ -95,8 +113,15 @@ public final class CatalogState {
                         ErrorCode.TABLE_NOT_FOUND, "The table with tableId=%s does not exist".formatted(tableId)));
     }
 
+    public Optional<DatabaseDescriptor> findDatabase(DatabaseId databaseId) {
+        return Optional.ofNullable(databases.get(databaseId));
+    }
+
     public void addDatabase(String name) {
-        var database = new DatabaseDescriptor(new DatabaseId(objectIds.allocateId()), name);
+        putDatabase(new DatabaseDescriptor(new DatabaseId(objectIds.allocateId()), name));
+    }
+
+    void putDatabase(DatabaseDescriptor database) {
         databases.put(database.id(), database);
         storedDatabases.putValue(database.id().value(), database);
         advanceVersion();
@@ -128,7 +153,7 @@ public final class CatalogState {
 
     private TableState.Stored describeNewTable(TableDescriptor descriptor) {
         EntryStamp creation = store.getFeatureLevel() >= FeatureLevel.LEVEL_2 ? store.getStamp() : null;
-        return new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0, creation, 0);
+        return new TableState.Stored(descriptor, false, store.getLogIndex(), 0, 0, creation, 0, 0, 0);
     }
 
     public void replaceDefinition(TableState table, TableDefinition definition) {
@@ -136,6 +161,22 @@ public final class CatalogState {
                 new TableDescriptor(table.getId(), table.getDescriptor().databaseId(), definition);
         updateTable(table, table.getStored().withDescriptor(descriptor, store.getLogIndex()));
         advanceVersion();
+    }
+
+    /// Puts each table into the catalog under its new name, whether or not it was dropped.
+    public void setTableNames(Map<TableState, String> names) {
+        names.forEach((table, name) -> {
+            TableDescriptor current = table.getDescriptor();
+            var renamed = new TableDescriptor(
+                    current.id(), current.databaseId(), current.definition().withName(name));
+            updateTable(
+                    table,
+                    table.getStored()
+                            .withDescriptor(renamed, store.getLogIndex())
+                            .markNamed(store.getLogIndex()));
+        });
+        advanceVersion();
+        renameListeners.forEach(Runnable::run);
     }
 
     /// Lets loads write rows of any bucket to each tablet of the existing tables.
@@ -148,7 +189,7 @@ public final class CatalogState {
 
     /// Returns false if each tablet of `partition` holds only its own bucket, as in one without a load since the
     /// upgrade.
-    boolean hasSharedTablets(PartitionState partition) {
+    public boolean hasSharedTablets(PartitionState partition) {
         return partition.getTable().getDescriptor().getSchema().hasSharedTablets()
                 && partition.getLastCommitIndex() >= sharingIndex.getValue();
     }
@@ -180,6 +221,11 @@ public final class CatalogState {
     /// Adds a listener that runs within each command that changes the catalog, and may change state.
     public void addChangeListener(Runnable listener) {
         changeListeners.add(listener);
+    }
+
+    /// Like [#addChangeListener], for [#setTableNames].
+    public void addRenameListener(Runnable listener) {
+        renameListeners.add(listener);
     }
 
     /// Makes every node read the catalog again.

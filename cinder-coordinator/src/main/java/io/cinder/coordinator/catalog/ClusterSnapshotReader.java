@@ -66,7 +66,7 @@ public final class ClusterSnapshotReader {
     }
 
     private ReadSnapshot.TableDelta createDelta(TableState table, long knownIndex) {
-        List<PartitionId> remainingIds = table.getStored().lastRemovalIndex() > knownIndex
+        List<PartitionId> remainingIds = table.getLastDropIndex() > knownIndex
                 ? table.copyPartitions().stream().map(PartitionState::getId).toList()
                 : null;
         List<ReadSnapshot.PartitionDelta> changes = table.streamPartitionsChangedAfter(knownIndex)

@@ -71,6 +71,9 @@ public final class PartitionState {
     private long lastCommitIndex;
     private long rowCount;
 
+    /// Derived from the entries of the [RecycleBin].
+    private boolean recycled;
+
     PartitionState(TableState table, Stored stored, List<TabletPlacement> placements) {
         this.table = table;
         this.stored = stored;
@@ -116,6 +119,15 @@ public final class PartitionState {
         return stored.dropped() && stored.dropLogTimeMillis() == STAGED_DROP_TIME_MILLIS;
     }
 
+    /// Returns whether the partition is in its table or in the recycle bin, and so must keep all its replicas.
+    public boolean isRetained() {
+        return !stored.dropped() || recycled;
+    }
+
+    public boolean hasCommits() {
+        return lastCommitIndex > 0;
+    }
+
     public long getRowCount() {
         return rowCount;
     }
@@ -131,6 +143,10 @@ public final class PartitionState {
                 tablets.stream()
                         .map(tablet -> tablet.getPlacement().toDescriptor())
                         .toList());
+    }
+
+    void setRecycled(boolean recycled) {
+        this.recycled = recycled;
     }
 
     Stored getStored() {

@@ -18,9 +18,11 @@ public final class TableState {
     /// @param dropped the table has left the catalog, and remains only until its tablets are removed
     /// @param layoutVersion the log index of the last change to the schema, the partitions or their placement
     /// @param removalCount how many partitions have been dropped or replaced
-    /// @param lastRemovalIndex the log index at which that last happened
+    /// @param lastRemovalIndex the log index of the last change to the partitions that ended the history
     /// @param creation null for a table from feature level 1
     /// @param purgeIndex the log index of the last purge
+    /// @param lastRecyclingIndex the log index at which a partition last left without ending the history
+    /// @param nameIndex the log index at which the table was last renamed or recovered
     record Stored(
             TableDescriptor descriptor,
             boolean dropped,
@@ -28,25 +30,98 @@ public final class TableState {
             long removalCount,
             long lastRemovalIndex,
             @Nullable EntryStamp creation,
-            long purgeIndex) {
+            long purgeIndex,
+            long lastRecyclingIndex,
+            long nameIndex) {
         Stored withLayoutVersion(long logIndex) {
-            return new Stored(descriptor, dropped, logIndex, removalCount, lastRemovalIndex, creation, purgeIndex);
+            return new Stored(
+                    descriptor,
+                    dropped,
+                    logIndex,
+                    removalCount,
+                    lastRemovalIndex,
+                    creation,
+                    purgeIndex,
+                    lastRecyclingIndex,
+                    nameIndex);
         }
 
         Stored withDescriptor(TableDescriptor newDescriptor, long logIndex) {
-            return new Stored(newDescriptor, dropped, logIndex, removalCount, lastRemovalIndex, creation, purgeIndex);
+            return new Stored(
+                    newDescriptor,
+                    dropped,
+                    logIndex,
+                    removalCount,
+                    lastRemovalIndex,
+                    creation,
+                    purgeIndex,
+                    lastRecyclingIndex,
+                    nameIndex);
         }
 
-        Stored countRemoval(long logIndex) {
-            return new Stored(descriptor, dropped, logIndex, removalCount + 1, logIndex, creation, purgeIndex);
+        Stored countRemoval(long logIndex, boolean keepsHistory) {
+            return new Stored(
+                    descriptor,
+                    dropped,
+                    logIndex,
+                    removalCount + 1,
+                    keepsHistory ? lastRemovalIndex : logIndex,
+                    creation,
+                    purgeIndex,
+                    keepsHistory ? logIndex : lastRecyclingIndex,
+                    nameIndex);
+        }
+
+        Stored endHistoryBefore(long logIndex) {
+            return new Stored(
+                    descriptor,
+                    dropped,
+                    layoutVersion,
+                    removalCount,
+                    Math.max(lastRemovalIndex, logIndex),
+                    creation,
+                    purgeIndex,
+                    lastRecyclingIndex,
+                    nameIndex);
         }
 
         Stored withPurgeIndex(long logIndex) {
-            return new Stored(descriptor, dropped, layoutVersion, removalCount, lastRemovalIndex, creation, logIndex);
+            return new Stored(
+                    descriptor,
+                    dropped,
+                    layoutVersion,
+                    removalCount,
+                    lastRemovalIndex,
+                    creation,
+                    logIndex,
+                    lastRecyclingIndex,
+                    nameIndex);
         }
 
         Stored markDropped() {
-            return new Stored(descriptor, true, layoutVersion, removalCount, lastRemovalIndex, creation, purgeIndex);
+            return new Stored(
+                    descriptor,
+                    true,
+                    layoutVersion,
+                    removalCount,
+                    lastRemovalIndex,
+                    creation,
+                    purgeIndex,
+                    lastRecyclingIndex,
+                    nameIndex);
+        }
+
+        Stored markNamed(long logIndex) {
+            return new Stored(
+                    descriptor,
+                    false,
+                    layoutVersion,
+                    removalCount,
+                    lastRemovalIndex,
+                    creation,
+                    purgeIndex,
+                    lastRecyclingIndex,
+                    logIndex);
         }
     }
 
@@ -56,6 +131,9 @@ public final class TableState {
     private final SequencedSet<PartitionState> partitionsByChange = new LinkedHashSet<>();
 
     private Stored stored;
+
+    /// Derived from the entries of the [RecycleBin].
+    private boolean recycled;
 
     TableState(Stored stored) {
         this.stored = stored;
@@ -83,11 +161,17 @@ public final class TableState {
         return stored.removalCount();
     }
 
-    /// Returns the log index at which the table was created, or was last purged or lost a partition.
+    /// Returns the log index at which the table was created, or was last purged or recovered, or lost a
+    /// partition that is not in the recycle bin.
     public long getHistoryStartIndex() {
         return Math.max(
                 Math.max(stored.lastRemovalIndex(), stored.purgeIndex()),
                 findCreation().map(EntryStamp::logIndex).orElse(0L));
+    }
+
+    /// Returns whether the table was renamed or recovered after `logIndex`, unless that is 0.
+    public boolean isRenamedAfter(long logIndex) {
+        return logIndex != 0 && stored.nameIndex() > logIndex;
     }
 
     public long getPurgeIndex() {
@@ -117,6 +201,19 @@ public final class TableState {
     /// Returns the current partitions in key order.
     public List<PartitionState> copyPartitions() {
         return List.copyOf(partitionsByKey.values());
+    }
+
+    boolean isRecycled() {
+        return recycled;
+    }
+
+    void setRecycled(boolean recycled) {
+        this.recycled = recycled;
+    }
+
+    /// Returns the log index at which a partition last left the table.
+    long getLastDropIndex() {
+        return Math.max(stored.lastRemovalIndex(), stored.lastRecyclingIndex());
     }
 
     Stored getStored() {

@@ -169,20 +169,23 @@ public final class TabletDirectory {
         recordLayoutChange(tablet.getPartition());
     }
 
-    /// Takes a partition out of its table. Its tablets stay until [#deletePartition].
-    public void dropPartition(PartitionState partition) {
-        dropListeners.forEach(listener -> listener.accept(partition));
+    /// Takes a partition out of its table for good. Its tablets stay until [#deletePartition].
+    void dropPartition(PartitionState partition) {
+        detachPartition(partition);
         TableState table = partition.getTable();
-        updatePartition(partition, partition.getStored().markDropped(store.getLogTimeMillis()));
-        table.removePartition(partition);
-        indexDroppedPartition(partition);
-        catalog.updateTable(table, table.getStored().countRemoval(store.getLogIndex()));
+        catalog.updateTable(table, table.getStored().countRemoval(store.getLogIndex(), /* keepsHistory= */ false));
     }
 
-    /// Makes a staged partition the one of its key, and drops the partition that it replaces.
-    public void activateStagedPartition(PartitionState partition) {
+    void detachPartition(PartitionState partition) {
+        dropListeners.forEach(listener -> listener.accept(partition));
+        updatePartition(partition, partition.getStored().markDropped(store.getLogTimeMillis()));
+        partition.getTable().removePartition(partition);
+        indexDroppedPartition(partition);
+    }
+
+    /// Adds a staged or detached partition to its table, which has none with its key.
+    void attachPartition(PartitionState partition) {
         TableState table = partition.getTable();
-        table.findPartition(partition.getKey()).ifPresent(this::dropPartition);
         droppedPartitions.remove(partition.getId());
         droppedPartitionCounts.remove(table.getId());
         partition.setStored(partition.getStored().markActive());
@@ -202,7 +205,7 @@ public final class TabletDirectory {
 
     /// Takes a table out of the catalog, and drops its partitions.
     public void dropTable(TableState table) {
-        table.copyPartitions().forEach(this::dropPartition);
+        table.copyPartitions().forEach(this::detachPartition);
         catalog.markTableDropped(table);
         deleteTableIfUnused(table);
     }
@@ -222,8 +225,8 @@ public final class TabletDirectory {
         deleteListeners.forEach(listener -> listener.accept(partition));
     }
 
-    private void deleteTableIfUnused(TableState table) {
-        if (table.getStored().dropped() && !droppedPartitionCounts.contains(table.getId())) {
+    void deleteTableIfUnused(TableState table) {
+        if (table.getStored().dropped() && !table.isRecycled() && !droppedPartitionCounts.contains(table.getId())) {
             catalog.deleteTable(table);
         }
     }

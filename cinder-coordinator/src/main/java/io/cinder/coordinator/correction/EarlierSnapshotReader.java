@@ -2,6 +2,7 @@ package io.cinder.coordinator.correction;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -9,14 +10,19 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.correction.ReadEarlierSnapshot;
 import io.cinder.protocol.correction.SnapshotPoint;
+import io.cinder.protocol.metadata.PartitionSnapshot;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /// Answers [ReadEarlierSnapshot]. Confined to the event loop.
-public record EarlierSnapshotReader(CatalogState catalog, VersionHistory history, RowRemovals removals) {
+public record EarlierSnapshotReader(
+        CatalogState catalog, RecycleBin recycleBin, VersionHistory history, RowRemovals removals) {
     /// Keeps a read within a few milliseconds.
     private static final int MAX_PAGE_PARTITION_COUNT = 64;
 
@@ -31,20 +37,43 @@ public record EarlierSnapshotReader(CatalogState catalog, VersionHistory history
         if (logIndex < table.getHistoryStartIndex()) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "The snapshot precedes the history of table '%s', which was created, purged, truncated or lost a partition at version=%d"
+                    "The snapshot precedes the history of table '%s', which starts at version=%d: it was then created, purged or recovered, or had a partition dropped or truncated that is not in the recycle bin"
                             .formatted(table.getDescriptor().getName(), table.getHistoryStartIndex()));
         }
         Map<Long, long[]> versions = new TreeMap<>();
-        for (PartitionState partition : table.copyPartitions()) {
-            if (partition.getKey() >= request.fromPartitionKey() && partition.getLastCommitIndex() > logIndex) {
-                if (versions.size() == MAX_PAGE_PARTITION_COUNT) {
-                    return new ReadEarlierSnapshot.Response(logIndex, versions, partition.getKey(), List.of());
-                }
+        var recycled = new ArrayList<PartitionSnapshot>();
+        for (PartitionState partition : listPartitionsAt(table, logIndex)
+                .tailMap(request.fromPartitionKey())
+                .values()) {
+            if (versions.size() + recycled.size() == MAX_PAGE_PARTITION_COUNT) {
+                return new ReadEarlierSnapshot.Response(logIndex, versions, partition.getKey(), List.of(), recycled);
+            }
+            boolean hasChanged = partition.getLastCommitIndex() > logIndex;
+            if (partition.isDropped()) {
+                recycled.add(new PartitionSnapshot(
+                        partition.toDescriptor(),
+                        hasChanged ? history.readVersions(partition, change) : partition.copyTabletVersions(),
+                        catalog.hasSharedTablets(partition),
+                        partition.getRowCount()));
+            } else if (hasChanged) {
                 versions.put(partition.getKey(), history.readVersions(partition, change));
             }
         }
         return new ReadEarlierSnapshot.Response(
-                logIndex, versions, null, removals.getRemovalsAt(table.getId(), logIndex));
+                logIndex, versions, null, removals.getRemovalsAt(table.getId(), logIndex), recycled);
+    }
+
+    /// Returns, for each key, the first partition that was recycled after `logIndex`, or else the current one. If that
+    /// was
+    /// created later, its versions at `logIndex` are 0.
+    private NavigableMap<Long, PartitionState> listPartitionsAt(TableState table, long logIndex) {
+        NavigableMap<Long, PartitionState> partitions = new TreeMap<>();
+        Stream<PartitionState> recycled = recycleBin.listTableEntries(table.getId()).stream()
+                .filter(entry -> entry.stamp().logIndex() > logIndex)
+                .flatMap(entry -> recycleBin.getPartitions(entry).stream());
+        Stream.concat(recycled, table.copyPartitions().stream())
+                .forEach(partition -> partitions.putIfAbsent(partition.getKey(), partition));
+        return partitions;
     }
 
     private VersionHistory.Change getLastChange(ReadEarlierSnapshot request) {

@@ -1,9 +1,10 @@
 package io.cinder.coordinator.ddl;
 
+import com.google.common.collect.ImmutableMap;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
-import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
@@ -17,14 +18,18 @@ import io.cinder.core.schema.Values;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.ddl.DropCause;
 import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.RenameTable;
+import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /// Applies DDL. Each command validates everything before its first change.
@@ -33,15 +38,19 @@ public final class CatalogCommands {
     @TypeId(505)
     record ExpirePartition(TableId tableId, long partitionKey) implements Command<Empty> {}
 
+    /// Drops a [StagingTable] that has outlived its statement.
+    @TypeId(764)
+    record DropStagingTable(TableId tableId) implements Command<Empty> {}
+
     private final CatalogState catalog;
-    private final TabletDirectory tablets;
+    private final RecycleBin recycleBin;
     private final PartitionAllocator allocator;
     private final TwoPhaseConflicts conflicts;
 
     public CatalogCommands(
-            CatalogState catalog, TabletDirectory tablets, PartitionAllocator allocator, TwoPhaseConflicts conflicts) {
+            CatalogState catalog, RecycleBin recycleBin, PartitionAllocator allocator, TwoPhaseConflicts conflicts) {
         this.catalog = catalog;
-        this.tablets = tablets;
+        this.recycleBin = recycleBin;
         this.allocator = allocator;
         this.conflicts = conflicts;
     }
@@ -51,8 +60,16 @@ public final class CatalogCommands {
         handlers.addDdlCommand(DropDatabase.class, this::dropDatabase);
         handlers.addDdlCommand(CreateTable.class, this::createTable);
         handlers.addDdlCommand(DropTable.class, this::dropTable);
+        handlers.addDdlCommand(RenameTable.class, this::renameTable);
         handlers.addDdlCommand(TruncateTable.class, this::truncateTable);
         handlers.addDdlCommand(DropPartition.class, this::dropPartition);
+        handlers.addInternalCommand(
+                DropStagingTable.class,
+                command -> catalog.findTable(command.tableId())
+                        .filter(table -> StagingTable.findTimeout(
+                                        table.getDescriptor().getName())
+                                .isPresent())
+                        .ifPresent(table -> dropTable(table, /* force= */ true)));
         handlers.addInternalCommand(
                 ExpirePartition.class,
                 command -> catalog.findTable(command.tableId())
@@ -60,7 +77,8 @@ public final class CatalogCommands {
                         .filter(partition -> conflicts
                                 .findPreparedConflict(List.of(partition))
                                 .isEmpty())
-                        .ifPresent(tablets::dropPartition));
+                        .ifPresent(partition ->
+                                recycleBin.dropPartition(partition, DropCause.PARTITION_TTL, /* force= */ false)));
     }
 
     private void createDatabase(CreateDatabase command) {
@@ -83,8 +101,7 @@ public final class CatalogCommands {
                 .filter(table -> table.getDescriptor().databaseId().equals(databaseId))
                 .toList();
         conflicts.releaseTables(tables, command.force());
-        tables.forEach(tablets::dropTable);
-        catalog.removeDatabase(databaseId);
+        recycleBin.dropDatabase(catalog.getCatalog().getDatabase(command.name()), tables, command.force());
     }
 
     private void createTable(CreateTable command) {
@@ -114,10 +131,36 @@ public final class CatalogCommands {
     private void dropTable(DropTable command) {
         if (!command.ifExists()
                 || findTable(command.databaseName(), command.tableName()).isPresent()) {
-            TableState table = getTable(command.databaseName(), command.tableName());
-            conflicts.releaseTables(List.of(table), command.force());
-            tablets.dropTable(table);
+            dropTable(getTable(command.databaseName(), command.tableName()), command.force());
         }
+    }
+
+    private void dropTable(TableState table, boolean force) {
+        conflicts.releaseTables(List.of(table), force);
+        recycleBin.dropTable(table, DropCause.DROP_TABLE, force);
+    }
+
+    private void renameTable(RenameTable command) {
+        FeatureLevel.checkEnabled(catalog.getCatalog().featureLevel(), FeatureLevel.LEVEL_2, "ALTER TABLE RENAME");
+        TableState table = getTable(command.databaseName(), command.tableName());
+        if (command.swaps()) {
+            TableState other = getTable(command.databaseName(), command.newName());
+            if (other.equals(table)) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Cannot swap table '%s' with itself".formatted(command.tableName()));
+            }
+            catalog.setTableNames(ImmutableMap.of(
+                    table,
+                    other.getDescriptor().getName(),
+                    other,
+                    table.getDescriptor().getName()));
+            return;
+        }
+        if (!command.newName().equalsIgnoreCase(command.tableName())) {
+            CatalogLimits.checkNameUnused(catalog.getCatalog(), command.databaseName(), command.newName());
+        }
+        catalog.setTableNames(Map.of(table, command.newName()));
     }
 
     private void truncateTable(TruncateTable command) {
@@ -131,7 +174,7 @@ public final class CatalogCommands {
         allocator.checkCapacity(table.getDescriptor().definition(), partitions.size());
         conflicts.checkPartitionsDroppable(partitions, command.force());
         for (PartitionState partition : partitions) {
-            tablets.dropPartition(partition);
+            recycleBin.dropPartition(partition, DropCause.TRUNCATE, command.force());
             allocator.createPartition(table, partition.getKey());
         }
     }
@@ -147,7 +190,7 @@ public final class CatalogCommands {
         if (!command.ifExists() || table.findPartition(command.partitionKey()).isPresent()) {
             PartitionState partition = getPartition(table, command.partitionKey());
             conflicts.checkPartitionsDroppable(List.of(partition), command.force());
-            tablets.dropPartition(partition);
+            recycleBin.dropPartition(partition, DropCause.DROP_PARTITION, command.force());
         }
     }
 

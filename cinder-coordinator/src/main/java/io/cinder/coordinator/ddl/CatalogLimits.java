@@ -20,7 +20,7 @@ public final class CatalogLimits {
 
     public static void checkNewDatabase(Catalog catalog, String name) {
         checkRange("The length of a database name", name.length(), MAX_NAME_LENGTH);
-        checkObjectCount(catalog);
+        checkObjectCount(catalog, 1);
     }
 
     public static void checkNewTable(Catalog catalog, TableDefinition definition) {
@@ -29,7 +29,15 @@ public final class CatalogLimits {
         checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);
         var _ = definition.findLabelRetention();
         var _ = PartitionTtl.findIn(definition);
-        checkObjectCount(catalog);
+        checkObjectCount(catalog, 1);
+    }
+
+    static void checkNameUnused(Catalog catalog, String databaseName, String tableName) {
+        if (catalog.findTable(databaseName, tableName).isPresent()) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "Table '%s.%s' already exists; choose another name".formatted(databaseName, tableName));
+        }
     }
 
     private static void checkRange(String name, int value, int max) {
@@ -39,8 +47,8 @@ public final class CatalogLimits {
         }
     }
 
-    private static void checkObjectCount(Catalog catalog) {
-        if (catalog.databases().size() + catalog.tables().size() >= MAX_OBJECT_COUNT) {
+    static void checkObjectCount(Catalog catalog, int addedCount) {
+        if (catalog.databases().size() + catalog.tables().size() + addedCount > MAX_OBJECT_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The catalog already has the maximum of %d databases and tables".formatted(MAX_OBJECT_COUNT));

@@ -14,15 +14,20 @@ import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// Drops the partitions that are older than their table's [PartitionTtl]. Confined to the event loop.
+/// Drops the partitions that are older than their table's [PartitionTtl], and abandoned [StagingTable]s. Confined to
+/// the
+/// event loop.
 ///
 /// Age counts from the clock or from the end of the newest partition, whichever is earlier. So neither a clock
 /// that jumps forward nor a row with a future date can drop current data by itself.
@@ -58,34 +63,55 @@ public final class PartitionExpirer implements LeaderTask {
             return List.of();
         }
         nextCheckMillis = logTimeMillis + CHECK_INTERVAL_MILLIS;
-        return catalog.streamTables()
-                .flatMap(table -> PartitionTtl.findIn(table.getDescriptor().definition())
-                        .filter(_ -> !table.isStaged() && !hasFileLoad.test(table.getId()))
-                        .stream()
-                        .flatMap(ttl -> findExpiredPartitions(table, ttl)))
-                .filter(partition ->
-                        conflicts.findPreparedConflict(List.of(partition)).isEmpty())
+        return Stream.concat(planPartitionDrops(), planStagingTableDrops(logTimeMillis))
                 .limit(MAX_DROPS_PER_PASS)
-                .<Command<?>>map(partition ->
-                        new CatalogCommands.ExpirePartition(partition.getTable().getId(), partition.getKey()))
                 .toList();
     }
 
-    private Stream<PartitionState> findExpiredPartitions(TableState table, PartitionTtl ttl) {
+    private Stream<Command<?>> planStagingTableDrops(long logTimeMillis) {
+        return catalog.streamTables()
+                .filter(table -> StagingTable.findTimeout(table.getDescriptor().getName())
+                        .flatMap(timeout -> table.findCreation()
+                                .filter(creation -> logTimeMillis - creation.logTimeMillis() > timeout.toMillis()))
+                        .isPresent())
+                .map(table -> new CatalogCommands.DropStagingTable(table.getId()));
+    }
+
+    private Stream<Command<?>> planPartitionDrops() {
+        return catalog.streamTables()
+                .filter(table ->
+                        PartitionTtl.findIn(table.getDescriptor().definition()).isPresent()
+                                && !table.isStaged()
+                                && !hasFileLoad.test(table.getId()))
+                .flatMap(table -> table.copyPartitions().stream()
+                        .filter(PartitionExpirer::hasPeriod)
+                        .takeWhile(
+                                createExpiryTest(table, environment.wallClock().instant())))
+                .filter(partition ->
+                        conflicts.findPreparedConflict(List.of(partition)).isEmpty())
+                .map(partition ->
+                        new CatalogCommands.ExpirePartition(partition.getTable().getId(), partition.getKey()));
+    }
+
+    /// Returns a test for the partitions that are older than the table's TTL at `time`.
+    static Predicate<PartitionState> createExpiryTest(TableState table, Instant time) {
         TableDefinition definition = table.getDescriptor().definition();
+        Optional<PartitionTtl> ttl = PartitionTtl.findIn(definition);
+        Optional<PartitionState> newest =
+                table.findPartitionBefore(Long.MAX_VALUE).filter(PartitionExpirer::hasPeriod);
+        if (ttl.isEmpty() || newest.isEmpty()) {
+            return _ -> false;
+        }
         PartitionUnit unit = requireNonNull(definition.schema().partitioning()).unit();
         Function<PartitionState, LocalDateTime> getEnd =
                 partition -> unit.getPeriodEnd(Values.decodeDateTime(partition.getKey()));
-        List<PartitionState> partitions = table.copyPartitions().stream()
-                .filter(partition -> partition.getKey() != Partitioning.DEFAULT_PARTITION_KEY)
-                .toList();
-        if (partitions.isEmpty()) {
-            return Stream.empty();
-        }
-        LocalDateTime now = LocalDateTime.ofInstant(environment.wallClock().instant(), definition.getTimeZone());
-        LocalDateTime cutoff =
-                Comparators.min(now, getEnd.apply(partitions.getLast())).minus(ttl.amount(), ttl.unit());
-        return partitions.stream()
-                .takeWhile(partition -> !getEnd.apply(partition).isAfter(cutoff));
+        LocalDateTime now = LocalDateTime.ofInstant(time, definition.getTimeZone());
+        LocalDateTime cutoff = Comparators.min(now, getEnd.apply(newest.get()))
+                .minus(ttl.get().amount(), ttl.get().unit());
+        return partition -> hasPeriod(partition) && !getEnd.apply(partition).isAfter(cutoff);
+    }
+
+    private static boolean hasPeriod(PartitionState partition) {
+        return partition.getKey() != Partitioning.DEFAULT_PARTITION_KEY;
     }
 }

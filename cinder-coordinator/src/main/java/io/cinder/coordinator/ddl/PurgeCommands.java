@@ -2,6 +2,8 @@ package io.cinder.coordinator.ddl;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.RecycleBin;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 public record PurgeCommands(
         StateStore store,
         CatalogState catalog,
+        RecycleBin recycleBin,
         TabletDirectory tablets,
         OpenTransactions transactions,
         NodeRegistry nodes,
@@ -38,7 +41,8 @@ public record PurgeCommands(
 
     private void purgeHistory(PurgeHistory command) {
         FeatureLevel.checkEnabled(store.getFeatureLevel(), FeatureLevel.LEVEL_2, "ADMIN PURGE TABLE");
-        catalog.markTablePurged(catalog.getTable(command.tableId()));
+        catalog.findTable(command.tableId()).ifPresent(catalog::markTablePurged);
+        recycleBin.eraseTableEntries(command.tableId());
         streamDroppedPartitions(command.tableId()).forEach(tablets::makeRemovalDue);
     }
 
@@ -55,7 +59,9 @@ public record PurgeCommands(
     }
 
     private ReadPurgeScope.Scope readScope(TableId tableId) {
-        long purgeIndex = catalog.getTable(tableId).getPurgeIndex();
+        // A dropped table loses all its tablets, so no removal matters.
+        long purgeIndex =
+                catalog.findTable(tableId).map(TableState::getPurgeIndex).orElse(0L);
         return new ReadPurgeScope.Scope(
                 tableId,
                 store.getEpoch(),

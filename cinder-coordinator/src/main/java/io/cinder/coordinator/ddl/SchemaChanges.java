@@ -10,13 +10,16 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.SetTableProperties;
+import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /// Applies `ALTER TABLE`. Only metadata changes: segments identify columns by ID, and a column that a segment lacks
@@ -48,6 +51,7 @@ public final class SchemaChanges {
         var changed = new TableDefinition(current.name(), current.schema(), current.replicaCount(), properties);
         // Throws for an invalid value.
         var _ = changed.findLabelRetention();
+        var _ = PartitionTtl.findIn(changed);
         catalog.replaceDefinition(table, changed);
     }
 
@@ -59,6 +63,7 @@ public final class SchemaChanges {
         for (AlterColumns.Change change : command.changes()) {
             schema = switch (change) {
                 case AlterColumns.Add add -> addColumn(schema, add, properties);
+                case AlterColumns.Widen widen -> widenColumn(schema, widen, properties);
                 case AlterColumns.Drop drop -> {
                     schema.findColumn(drop.columnName())
                             .ifPresent(column -> removals.checkColumnDroppable(table.getId(), column));
@@ -88,11 +93,43 @@ public final class SchemaChanges {
         return schema.addColumn(column);
     }
 
-    private static TableSchema dropColumn(TableSchema schema, String name, Map<String, String> properties) {
-        int columnId = schema.findColumn(name)
+    /// Segments store no maximum length, so a longer one leaves them valid.
+    private static TableSchema widenColumn(
+            TableSchema schema, AlterColumns.Widen widen, Map<String, String> properties) {
+        Column stated = widen.column();
+        Column current = getColumn(schema, stated.name());
+        boolean isWiderString = current.type().getPhysicalType() == PhysicalType.STRING
+                && stated.type().getPhysicalType() == PhysicalType.STRING
+                && stated.type().precision() >= current.type().precision();
+        if (!isWiderString) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot change column '%s' from %s to %s: only the length of a string can increase"
+                            .formatted(current.name(), current.type(), stated.type()));
+        }
+        if (widen.hasAttributes()
+                && (current.nullable() != stated.nullable()
+                        || !Objects.equals(current.defaultValue(), stated.defaultValue()))) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot change the nullability or the DEFAULT of column '%s': repeat both, or omit both"
+                            .formatted(current.name()));
+        }
+        if (widen.comment() != null) {
+            properties.put(TableComments.getColumnKey(current.id()), widen.comment());
+        }
+        return schema.replaceColumn(
+                new Column(current.id(), current.name(), stated.type(), current.nullable(), current.defaultValue()));
+    }
+
+    private static Column getColumn(TableSchema schema, String name) {
+        return schema.findColumn(name)
                 .orElseThrow(
-                        () -> new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown column '%s'".formatted(name)))
-                .id();
+                        () -> new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown column '%s'".formatted(name)));
+    }
+
+    private static TableSchema dropColumn(TableSchema schema, String name, Map<String, String> properties) {
+        int columnId = getColumn(schema, name).id();
         Partitioning partitioning = schema.partitioning();
         if (schema.sortColumnIds().contains(columnId)
                 || schema.hashColumnIds().contains(columnId)

@@ -3,6 +3,7 @@ package io.cinder.coordinator.fileload;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
@@ -37,6 +38,7 @@ public final class FileLoadJobs {
     private final StateStore store;
     private final OpenTransactions transactions;
     private final TabletDirectory tablets;
+    private final RecycleBin recycleBin;
     private final StoredMap<FileLoadJob.Definition> storedDefinitions;
     private final StoredMap<StoredSplit> storedSplits;
     private final StoredMap<FileLoadStatus> storedStatuses;
@@ -44,10 +46,15 @@ public final class FileLoadJobs {
     private final NavigableMap<TransactionId, FileLoadStatus> endedJobs = new TreeMap<>();
 
     public FileLoadJobs(
-            StateStore store, HandlerRegistry handlers, OpenTransactions transactions, TabletDirectory tablets) {
+            StateStore store,
+            HandlerRegistry handlers,
+            OpenTransactions transactions,
+            TabletDirectory tablets,
+            RecycleBin recycleBin) {
         this.store = store;
         this.transactions = transactions;
         this.tablets = tablets;
+        this.recycleBin = recycleBin;
         storedDefinitions = store.openMap(RecordType.FILE_LOAD, FileLoadJob.Definition.class);
         storedSplits = store.openMap(RecordType.FILE_LOAD_SPLIT, StoredSplit.class);
         storedStatuses = store.openMap(RecordType.FILE_LOAD_STATUS, FileLoadStatus.class);
@@ -110,7 +117,7 @@ public final class FileLoadJobs {
                         .findPartition(staged.getKey())
                         .map(PartitionState::getRowCount)
                         .orElse(0L);
-                tablets.activateStagedPartition(staged);
+                recycleBin.overwritePartition(staged);
             } else {
                 tablets.discardStagedPartition(staged);
             }

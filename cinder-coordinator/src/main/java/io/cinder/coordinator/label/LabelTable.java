@@ -177,7 +177,7 @@ public final class LabelTable {
     }
 
     boolean isExpired(CompactRecord record, long logTimeMillis) {
-        Optional<TableState> table = catalog.findTable(record.tableId());
+        Optional<TableState> table = catalog.findRetainedTable(record.tableId());
         long ageSeconds = TimeUnit.MILLISECONDS.toSeconds(logTimeMillis) - record.logTimeSeconds();
         return table.isEmpty()
                 || table.get()

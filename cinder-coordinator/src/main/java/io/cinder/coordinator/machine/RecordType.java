@@ -39,7 +39,11 @@ public enum RecordType {
     BACKUP_TASK_RESULT(92, KeyValueStore.Keyspace.STATE),
     BACKUP_JOB_STATUS(93, KeyValueStore.Keyspace.STATE),
     RESTORED_LABELS(94, KeyValueStore.Keyspace.STATE),
-    REMOVAL_RELEASE(95, KeyValueStore.Keyspace.STATE);
+    REMOVAL_RELEASE(95, KeyValueStore.Keyspace.STATE),
+    RECYCLE_BIN_ENTRY(110, KeyValueStore.Keyspace.STATE),
+    AUDIT_ENTRY(111, KeyValueStore.Keyspace.STATE),
+    RUNNING_STATEMENT(112, KeyValueStore.Keyspace.STATE),
+    OVERWRITE(113, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

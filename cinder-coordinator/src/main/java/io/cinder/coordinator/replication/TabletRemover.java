@@ -39,7 +39,9 @@ public final class TabletRemover {
         var commands = new ArrayList<Command<?>>();
         int tabletCount = 0;
         for (PartitionState partition : tablets.getDroppedPartitions().values()) {
-            if (tabletCount < TARGET_TABLETS_PER_PASS && partition.getDropLogTimeMillis() <= maxDropLogTimeMillis) {
+            if (tabletCount < TARGET_TABLETS_PER_PASS
+                    && !partition.isRetained()
+                    && partition.getDropLogTimeMillis() <= maxDropLogTimeMillis) {
                 commands.add(new RemovePartition(partition.getId()));
                 tabletCount += partition.getTablets().size();
             }

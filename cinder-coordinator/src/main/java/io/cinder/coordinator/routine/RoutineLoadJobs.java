@@ -41,7 +41,7 @@ public final class RoutineLoadJobs {
     /// Stopped jobs stay only for `SHOW ALL ROUTINE LOAD`.
     private static final int MAX_STOPPED_JOB_COUNT = 100;
 
-    /// Deletes the jobs and offsets of a dropped table.
+    /// Deletes the jobs and offsets of a dropped table that cannot be recovered.
     @TypeId(650)
     record RemoveTableJobs(TableId tableId) implements Command<Empty> {}
 
@@ -65,6 +65,7 @@ public final class RoutineLoadJobs {
         jobIds = store.openCounter("routineLoadId");
         offsets = new OffsetStore(store);
         statistics = new JobStatistics(store);
+        catalog.addChangeListener(this::removeJobsOfDroppedTables);
     }
 
     public void registerHandlers(
@@ -132,7 +133,7 @@ public final class RoutineLoadJobs {
     /// Returns a command for each dropped table that still has offsets, and for each job that lacks its column names.
     List<Command<?>> planMaintenance() {
         Stream<Command<?>> removals = offsets.streamTableIds()
-                .filter(tableId -> catalog.findTable(tableId).isEmpty())
+                .filter(tableId -> catalog.findRetainedTable(tableId).isEmpty())
                 .map(RemoveTableJobs::new);
         Stream<Command<?>> upgrades = streamActiveJobs()
                 .filter(job -> job.columnNames().isEmpty() && store.getFeatureLevel() >= FeatureLevel.LEVEL_2)
@@ -223,6 +224,16 @@ public final class RoutineLoadJobs {
                 .toList()
                 .forEach(this::removeJob);
         offsets.removeTable(command.tableId());
+    }
+
+    /// The offsets stay, so a new job continues from them after a `RECOVER`.
+    private void removeJobsOfDroppedTables() {
+        if (store.getFeatureLevel() >= FeatureLevel.LEVEL_2) {
+            jobsById.values().stream()
+                    .filter(job -> catalog.findTable(job.tableId()).isEmpty())
+                    .toList()
+                    .forEach(this::removeJob);
+        }
     }
 
     private void removeJob(RoutineLoadJob job) {

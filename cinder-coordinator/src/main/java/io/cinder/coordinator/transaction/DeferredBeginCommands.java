@@ -1,6 +1,7 @@
 package io.cinder.coordinator.transaction;
 
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRegistry;
@@ -51,13 +52,16 @@ public record DeferredBeginCommands(
             return Optional.of("The loader with nodeId=%s restarted"
                     .formatted(request.loader().nodeId()));
         }
-        // An earlier leader may have answered after it was deposed, and so after a schema change that it never saw.
-        if (reservationIndex <= store.getStamp().leaderStartIndex()
-                && catalog.findTable(request.tableId())
-                        .filter(table -> table.getDescriptor().getSchema().version() != begin.schemaVersion())
-                        .isPresent()) {
-            return Optional.of("schemaVersion=%d was replaced during a change of the coordinator leader"
-                    .formatted(begin.schemaVersion()));
+        // An earlier leader may have answered after it was deposed, and so after an `ALTER TABLE` that it never saw.
+        TableState table = catalog.findTable(request.tableId()).orElse(null);
+        if (table != null && reservationIndex <= store.getStamp().leaderStartIndex()) {
+            if (table.getDescriptor().getSchema().version() != begin.schemaVersion()) {
+                return Optional.of("schemaVersion=%d was replaced during a change of the coordinator leader"
+                        .formatted(begin.schemaVersion()));
+            }
+            if (table.isRenamedAfter(request.catalogVersion())) {
+                return Optional.of("The table was renamed during a change of the coordinator leader");
+            }
         }
         return transactions.findLabelReservation(begin.databaseId(), request.label());
     }

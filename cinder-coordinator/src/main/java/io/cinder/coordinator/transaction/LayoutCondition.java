@@ -28,7 +28,7 @@ public final class LayoutCondition implements CommitCondition {
             return Optional.of("The table with tableId=%s was dropped during the load".formatted(tableId));
         }
         int schemaVersion = table.get().getDescriptor().getSchema().version();
-        // Schema changes only add and drop columns, so the rows of every earlier version are still valid.
+        // Schema changes only add, drop and widen columns, so the rows of every earlier version are still valid.
         if (commit.schemaVersion() < 1 || commit.schemaVersion() > schemaVersion) {
             return Optional.of("The rows were encoded with schemaVersion=%d, but the table now has schemaVersion=%d"
                     .formatted(commit.schemaVersion(), schemaVersion));

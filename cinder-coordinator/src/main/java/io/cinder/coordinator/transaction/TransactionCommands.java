@@ -1,6 +1,7 @@
 package io.cinder.coordinator.transaction;
 
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -36,18 +37,21 @@ public final class TransactionCommands {
     private final PartitionAllocator allocator;
     private final LabelTable labels;
     private final OpenTransactions transactions;
+    private final Overwrites overwrites;
 
     public TransactionCommands(
             NodeRegistry nodes,
             CatalogState catalog,
             PartitionAllocator allocator,
             LabelTable labels,
-            OpenTransactions transactions) {
+            OpenTransactions transactions,
+            Overwrites overwrites) {
         this.nodes = nodes;
         this.catalog = catalog;
         this.allocator = allocator;
         this.labels = labels;
         this.transactions = transactions;
+        this.overwrites = overwrites;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
@@ -58,7 +62,7 @@ public final class TransactionCommands {
 
     public BeginTransaction.Response beginTransaction(BeginTransaction command) {
         nodes.checkCurrent(command.loader());
-        TableState table = catalog.getTable(command.tableId());
+        TableState table = getTable(command);
         DatabaseId databaseId = table.getDescriptor().databaseId();
         Optional<CommittedLoad> committed =
                 Optional.ofNullable(command.label()).flatMap(label -> labels.findLoad(table, label));
@@ -75,13 +79,25 @@ public final class TransactionCommands {
         return new BeginTransaction.Started(transaction.id(), table.getLayoutVersion(), otherAttempts);
     }
 
+    /// Throws `TABLE_NOT_FOUND` if the table is dropped, or no longer has the name under which the loader found it.
+    TableState getTable(BeginTransaction command) {
+        return findTable(command)
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.TABLE_NOT_FOUND,
+                        "The table with tableId=%s was dropped or renamed".formatted(command.tableId())));
+    }
+
+    private Optional<TableState> findTable(BeginTransaction command) {
+        return catalog.findTable(command.tableId()).filter(table -> !table.isRenamedAfter(command.catalogVersion()));
+    }
+
     /// Returns the table if `command` would now open the only transaction with its label. It changes nothing.
     Optional<TableState> findTableIfUncontested(BeginTransaction command) {
         Label label = command.label();
         if (label == null || !nodes.isCurrent(command.loader()) || !hasValidTimeout(command) || isAtCapacity()) {
             return Optional.empty();
         }
-        return catalog.findTable(command.tableId()).filter(table -> {
+        return findTable(command).filter(table -> {
             DatabaseId databaseId = table.getDescriptor().databaseId();
             return transactions.copyAttempts(databaseId, label).isEmpty()
                     && labels.findLoad(table, label).isEmpty();
@@ -123,6 +139,12 @@ public final class TransactionCommands {
                         ErrorCode.TRANSACTION_ABORTED,
                         "transactionId=%s is no longer open".formatted(command.transactionId())));
         TableState table = catalog.getTable(transaction.request().tableId());
+        if (transaction.request().overwrite() != null) {
+            return new CreatePartitions.Response(
+                    overwrites.stagePartitions(transaction, table, command.partitionKeys()).stream()
+                            .map(PartitionState::toDescriptor)
+                            .toList());
+        }
         List<Long> missingKeys = command.partitionKeys().stream()
                 .distinct()
                 .filter(key -> table.findPartition(key).isEmpty())

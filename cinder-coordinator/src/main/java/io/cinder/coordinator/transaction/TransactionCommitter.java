@@ -1,6 +1,7 @@
 package io.cinder.coordinator.transaction;
 
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.publish.BindingRecords;
@@ -33,6 +34,7 @@ public final class TransactionCommitter {
     private final LabelTable labels;
     private final QuorumCheck quorumCheck;
     private final BindingRecords bindingRecords;
+    private final Overwrites overwrites;
     private final List<CommitCondition> conditions = new ArrayList<>();
 
     public TransactionCommitter(
@@ -42,7 +44,8 @@ public final class TransactionCommitter {
             TransactionHistory history,
             LabelTable labels,
             QuorumCheck quorumCheck,
-            BindingRecords bindingRecords) {
+            BindingRecords bindingRecords,
+            Overwrites overwrites) {
         this.store = store;
         this.catalog = catalog;
         this.transactions = transactions;
@@ -50,6 +53,7 @@ public final class TransactionCommitter {
         this.labels = labels;
         this.quorumCheck = quorumCheck;
         this.bindingRecords = bindingRecords;
+        this.overwrites = overwrites;
     }
 
     /// Adds a condition for every commit. Conditions are checked in the order in which they were added.
@@ -87,10 +91,13 @@ public final class TransactionCommitter {
     }
 
     private void applyCommit(OpenTransaction transaction, CommitTransaction commit) {
+        TableState table = catalog.getTable(commit.tableId());
         bindingRecords.publishCommit(transaction.id(), commit.tablets());
+        // Precedes the label, which would otherwise report its own rows as removed.
+        overwrites.replacePartitions(transaction, table);
         Label label = commit.label();
         if (label != null) {
-            labels.addLoad(catalog.findTable(commit.tableId()).orElseThrow(), label, commit);
+            labels.addLoad(table, label, commit);
         }
         transactions.closeTransaction(
                 transaction,

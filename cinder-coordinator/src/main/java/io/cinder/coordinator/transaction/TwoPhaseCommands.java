@@ -70,7 +70,7 @@ public final class TwoPhaseCommands {
     private BeginTwoPhase.Response beginTransaction(BeginTwoPhase command) {
         BeginTransaction begin = command.begin();
         nodes.checkCurrent(begin.loader());
-        TableDescriptor table = statuses.catalog().getTable(begin.tableId()).getDescriptor();
+        TableDescriptor table = commands.getTable(begin).getDescriptor();
         Label label = requireNonNull(begin.label());
         Optional<TransactionStatus> holder = statuses.findLabelHolder(table.databaseId(), label, table.id());
         if (holder.isPresent()) {

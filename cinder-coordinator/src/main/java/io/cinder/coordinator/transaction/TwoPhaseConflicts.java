@@ -70,6 +70,6 @@ public final class TwoPhaseConflicts {
     private static void refuseDrop(String conflict) {
         throw new CinderException(
                 ErrorCode.INVALID_TRANSACTION_STATE,
-                conflict + "; commit or abort it first, or add FORCE to discard its rows");
+                conflict + "; commit or abort it first, or add FORCE to discard its rows and bypass the recycle bin");
     }
 }

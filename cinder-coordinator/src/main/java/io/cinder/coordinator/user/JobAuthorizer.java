@@ -12,9 +12,11 @@ import java.util.Optional;
 
 /// Checks the owners of jobs, which outlast the statements that nodes authorize. Confined to the event loop.
 public record JobAuthorizer(UserRegistry users, CatalogState catalog) {
-    /// Runs `listener` within each command that drops a user or revokes a grant.
+    /// Runs `listener` within each command that drops a user, revokes a grant, or changes a name to which grants
+    /// refer.
     public void addRevocationListener(Runnable listener) {
         users.addRevocationListener(listener);
+        catalog.addRenameListener(listener);
     }
 
     /// Returns why the user lacks `privilege` on the table. A dropped table ends its jobs in another way.

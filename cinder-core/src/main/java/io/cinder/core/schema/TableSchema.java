@@ -84,6 +84,12 @@ public record TableSchema(
         return createNextVersion(Stream.concat(columns.stream(), Stream.of(added)));
     }
 
+    /// Returns the next version, with `replacement` instead of the column that has its ID.
+    public TableSchema replaceColumn(Column replacement) {
+        return createNextVersion(
+                columns.stream().map(column -> column.id() == replacement.id() ? replacement : column));
+    }
+
     public TableSchema dropColumn(int columnId) {
         return createNextVersion(columns.stream().filter(column -> column.id() != columnId));
     }

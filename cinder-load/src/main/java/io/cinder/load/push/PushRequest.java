@@ -4,13 +4,23 @@ import io.cinder.core.id.Label;
 import io.cinder.load.admission.FlowKey;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.Overwrite;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /// A push, without its body.
+///
+/// @param overwrite null for a push that adds rows
 public record PushRequest(
-        String databaseName, String tableName, Label label, String userName, PushOptions options, LoadSource source) {
+        String databaseName,
+        String tableName,
+        Label label,
+        String userName,
+        PushOptions options,
+        LoadSource source,
+        @Nullable Overwrite overwrite) {
     public PushRequest(String databaseName, String tableName, Label label, String userName, PushOptions options) {
-        this(databaseName, tableName, label, userName, options, LoadSource.PUSH);
+        this(databaseName, tableName, label, userName, options, LoadSource.PUSH, null);
     }
 
     FlowKey toFlowKey(OptionalLong declaredBytes) {
@@ -18,6 +28,6 @@ public record PushRequest(
     }
 
     TransactionRequest toTransactionRequest() {
-        return new TransactionRequest(databaseName, tableName, label, userName, options.timeout(), source);
+        return new TransactionRequest(databaseName, tableName, label, userName, options.timeout(), source, overwrite);
     }
 }

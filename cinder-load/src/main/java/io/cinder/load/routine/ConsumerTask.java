@@ -223,7 +223,8 @@ final class ConsumerTask {
             return;
         }
         stop();
-        if (!failure.getCode().isRetryable()) {
+        // The next task finds a renamed table by its ID, and the job of a dropped one is removed.
+        if (!failure.getCode().isRetryable() && failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
             context.pauseJob(job, committedOffsets, failure.getMessage());
         } else if (!failure.getMessage().equals(lastError)) {
             LOG.info(

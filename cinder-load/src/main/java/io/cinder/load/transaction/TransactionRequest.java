@@ -2,6 +2,7 @@ package io.cinder.load.transaction;
 
 import io.cinder.core.id.Label;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.Overwrite;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,22 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param label null for a load that stores no label
 /// @param timeout the coordinator aborts the transaction after this time
+/// @param overwrite null for a load that adds rows
 public record TransactionRequest(
         String databaseName,
         String tableName,
         @Nullable Label label,
         String userName,
         Duration timeout,
-        LoadSource source) {}
+        LoadSource source,
+        @Nullable Overwrite overwrite) {
+    public TransactionRequest(
+            String databaseName,
+            String tableName,
+            @Nullable Label label,
+            String userName,
+            Duration timeout,
+            LoadSource source) {
+        this(databaseName, tableName, label, userName, timeout, source, null);
+    }
+}

@@ -34,6 +34,8 @@ public record EarlierSnapshots(CoordinatorClient coordinator, Duration timeout) 
                                     Arrays.copyOf(versions, partition.tabletVersions().length),
                                     partition.hasSharedTablets(),
                                     partition.rowCount())));
+            page.recycledPartitions()
+                    .forEach(partition -> partitions.put(partition.descriptor().key(), partition));
             Long nextKey = page.nextPartitionKey();
             if (nextKey != null) {
                 return readPages(current, new SnapshotPoint.AtIndex(page.logIndex()), nextKey, partitions);

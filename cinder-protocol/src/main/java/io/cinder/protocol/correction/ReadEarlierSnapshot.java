@@ -3,6 +3,7 @@ package io.cinder.protocol.correction;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.RowRemoval;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,11 @@ public record ReadEarlierSnapshot(TableId tableId, SnapshotPoint point, long cur
     /// @param tabletVersions by partition key, for the partitions with a commit after `logIndex`
     /// @param nextPartitionKey null in the last page
     /// @param removals only in the last page
+    /// @param recycledPartitions those that have left the table since `logIndex`
     public record Response(
             long logIndex,
             Map<Long, long[]> tabletVersions,
             @Nullable Long nextPartitionKey,
-            List<RowRemoval> removals) {}
+            List<RowRemoval> removals,
+            List<PartitionSnapshot> recycledPartitions) {}
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/// `ALTER TABLE ... ADD COLUMN` and `DROP COLUMN`. The changes apply in order, and all or none of them.
+/// `ALTER TABLE ... ADD`, `DROP` and `MODIFY COLUMN`. The changes apply in order, and all or none of them.
 @TypeId(710)
 public record AlterColumns(UUID requestId, TableId tableId, List<Change> changes) implements DdlCommand {
     public sealed interface Change {}
@@ -18,4 +18,10 @@ public record AlterColumns(UUID requestId, TableId tableId, List<Change> changes
 
     @TypeId(2)
     public record Drop(String columnName) implements Change {}
+
+    /// @param column the coordinator ignores its ID
+    /// @param hasAttributes whether the statement gives a nullability or a default, which must then be unchanged
+    @TypeId(3)
+    public record Widen(
+            Column column, boolean hasAttributes, @Nullable String comment) implements Change {}
 }

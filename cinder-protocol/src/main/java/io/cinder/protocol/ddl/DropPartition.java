@@ -5,7 +5,7 @@ import java.util.UUID;
 
 /// `ALTER TABLE ... DROP PARTITION`. Labels stay committed.
 ///
-/// @param force also abort prepared transactions, which otherwise block the command
+/// @param force bypass the recycle bin, and abort prepared transactions, which otherwise block the command
 @TypeId(115)
 public record DropPartition(
         UUID requestId, String databaseName, String tableName, long partitionKey, boolean ifExists, boolean force)

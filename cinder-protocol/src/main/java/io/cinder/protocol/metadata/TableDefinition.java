@@ -18,6 +18,10 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
     public static final String UNLABELLED_LOADS_PROPERTY = "allow_unlabelled_loads";
 
+    public TableDefinition withName(String newName) {
+        return new TableDefinition(newName, schema, replicaCount, properties);
+    }
+
     /// Returns whether `_stream_load` may omit its label, although a retry then loads its rows again.
     public boolean allowsUnlabelledLoads() {
         return Boolean.parseBoolean(properties.get(UNLABELLED_LOADS_PROPERTY));

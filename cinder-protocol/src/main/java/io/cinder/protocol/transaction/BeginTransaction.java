@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param requestNumber unique within `loader`; a repeat returns the same transaction while it is open
 /// @param label null for a load that stores no label
+/// @param catalogVersion of the catalog in which the loader found the table's name, or 0. If the table has been renamed
+///     since, the request fails with `TABLE_NOT_FOUND`.
 @TypeId(150)
 public record BeginTransaction(
         NodeIncarnation loader,
@@ -23,8 +25,22 @@ public record BeginTransaction(
         @Nullable Label label,
         String userName,
         Duration timeout,
-        LoadSource source)
+        LoadSource source,
+        long catalogVersion,
+        @Nullable Overwrite overwrite)
         implements Command<BeginTransaction.Response> {
+    /// Creates the begin of a load that adds rows to a table of any name.
+    public BeginTransaction(
+            NodeIncarnation loader,
+            long requestNumber,
+            TableId tableId,
+            @Nullable Label label,
+            String userName,
+            Duration timeout,
+            LoadSource source) {
+        this(loader, requestNumber, tableId, label, userName, timeout, source, 0, null);
+    }
+
     public sealed interface Response {}
 
     /// @param layoutVersion the loader refreshes its cached table if that is older

@@ -1,5 +1,7 @@
 package io.cinder.server.correction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.cinder.core.error.CinderException;
@@ -11,13 +13,17 @@ import io.cinder.protocol.correction.TablePurge;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.server.history.RejectedRowLog;
+import io.cinder.server.sql.RecycleBinExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.QualifiedName;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +36,10 @@ record TablePurger(NodeContext node, StatementContext context) {
         context.getAccount().checkPrivilege(Privilege.ADMIN, databaseName, name.name());
         Catalog catalog = context.readCatalog();
         FeatureLevel.checkEnabled(catalog.featureLevel(), FeatureLevel.LEVEL_2, "ADMIN PURGE TABLE");
-        TableId tableId = catalog.getTable(databaseName, name.name()).id();
-        List<TransactionId> openIds = eraseRows(tableId);
+        List<TableId> tableIds = listTableIds(catalog, databaseName, name.name());
+        List<TransactionId> openIds = tableIds.stream()
+                .flatMap(tableId -> eraseRows(tableId).stream())
+                .toList();
         var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name());
         context.callOnEventLoop(() -> Futures.allOf(node.metadata().getCachedNodes().stream()
                 .filter(peer -> peer.membership() != NodeMembership.REMOVED)
@@ -40,20 +48,34 @@ record TablePurger(NodeContext node, StatementContext context) {
         LOG.info("user={} purged table={}.{}", context.getAccount().name(), databaseName, name.name());
         String openLoads =
                 openIds.isEmpty() ? "" : "The rows of running or prepared loads were not erased: txnIds=" + openIds;
-        return new StatementResult.Done(0, (openLoads + " " + describeBackups(tableId)).strip());
+        return new StatementResult.Done(0, (openLoads + " " + describeBackups(tableIds)).strip());
     }
 
     /// A cancelled backup has left files too, and a restored table has the snapshot from which it came.
-    private String describeBackups(TableId tableId) {
+    private String describeBackups(List<TableId> tableIds) {
         SetMultimap<String, String> snapshotsByLocation = LinkedHashMultimap.create();
         context.callCoordinator(new ListBackupJobs()).jobs().stream()
-                .filter(job -> job.tableIds().contains(tableId))
+                .filter(job -> !Collections.disjoint(job.tableIds(), tableIds))
                 .forEach(job ->
                         snapshotsByLocation.put(job.location(), job.spec().snapshotName()));
         return snapshotsByLocation.isEmpty() ? "" : "The backups were not erased: snapshots=" + snapshotsByLocation;
     }
 
+    /// Includes the dropped tables that had the name.
+    private List<TableId> listTableIds(Catalog catalog, String databaseName, String tableName) {
+        List<TableId> tableIds = Stream.concat(
+                        RecycleBinExecutor.streamItems(context)
+                                .filter(item -> item.isTable(databaseName, tableName))
+                                .map(item -> requireNonNull(item.table()).id()),
+                        catalog.findTable(databaseName, tableName).map(TableDescriptor::id).stream())
+                .toList();
+        return tableIds.isEmpty()
+                ? List.of(catalog.getTable(databaseName, tableName).id())
+                : tableIds;
+    }
+
     private List<TransactionId> eraseRows(TableId tableId) {
+        context.beginChange();
         var purge = new TablePurge(node, tableId);
         context.addCleanupAction(purge::cancel);
         try {

@@ -15,8 +15,11 @@ import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.PushService;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.Overwrite;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.query.QueryResult;
 import io.cinder.server.sql.QueryExecutor;
@@ -25,6 +28,7 @@ import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.expression.HexLiterals;
 import io.cinder.sql.statement.InsertStatement;
+import io.cinder.sql.statement.PartitionNames;
 import io.cinder.sql.statement.QueryStatement;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,7 +37,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -60,25 +63,64 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
     public StatementResult executeStatement(InsertStatement statement, StatementContext context) {
         String databaseName = context.resolveDatabaseName(statement.table().databaseName());
         context.getAccount()
-                .checkPrivilege(Privilege.LOAD, databaseName, statement.table().name());
+                .checkPrivilege(
+                        statement.target() == null ? Privilege.LOAD : Privilege.ADMIN,
+                        databaseName,
+                        statement.table().name());
         context.checkWritable();
-        Label label =
-                Label.parse(Objects.requireNonNullElseGet(statement.label(), () -> "insert-" + UUID.randomUUID()));
-        List<Column> columns = resolveColumns(
-                statement.columnNames(), context.readTable(statement.table()).getSchema());
+        Label label = statement.label() == null ? createLabel() : Label.parse(statement.label());
+        // Precedes the snapshot of the query, so an overwrite notices every change that the query has missed.
+        ClusterSnapshot snapshot = context.takeSnapshot(List.of());
+        TableSchema schema = snapshot.catalog()
+                .getTable(databaseName, statement.table().name())
+                .getSchema();
+        List<Column> columns = resolveColumns(statement.columnNames(), schema);
+        Overwrite overwrite = null;
+        if (statement.target() != null) {
+            overwrite = createOverwrite(statement.target(), schema, snapshot);
+            context.beginChange();
+        }
         Body body = switch (statement.source()) {
-            case InsertStatement.QuerySource(QueryStatement query) -> openQuery(query, columns, context);
+            case InsertStatement.QuerySource(QueryStatement query) ->
+                openQuery(queries.openResult(query, context), columns);
             case InsertStatement.ValuesSource(var rows) -> openValues(rows, columns, context);
         };
+        return pushBody(databaseName, statement.table().name(), label, overwrite, body, context);
+    }
+
+    /// Inserts the rows of a running query into a table with those `columns`. The caller has checked the privilege.
+    StatementResult insertResult(
+            String databaseName, String tableName, List<Column> columns, QueryResult result, StatementContext context) {
+        return pushBody(databaseName, tableName, createLabel(), null, openQuery(result, columns), context);
+    }
+
+    private StatementResult pushBody(
+            String databaseName,
+            String tableName,
+            Label label,
+            @Nullable Overwrite overwrite,
+            Body body,
+            StatementContext context) {
         var options = new PushOptions(body.options(), context.getRemainingTime(), 0);
         var request = new PushRequest(
-                databaseName,
-                statement.table().name(),
-                label,
-                context.getAccount().name(),
-                options,
-                LoadSource.INSERT);
+                databaseName, tableName, label, context.getAccount().name(), options, LoadSource.INSERT, overwrite);
         return describeReport(label, new StatementPush(pushes, request, context).pushFragments(body.fragments()));
+    }
+
+    private static Label createLabel() {
+        return new Label("insert-" + UUID.randomUUID());
+    }
+
+    private static Overwrite createOverwrite(
+            InsertStatement.OverwriteTarget target, TableSchema schema, ClusterSnapshot snapshot) {
+        FeatureLevel.checkEnabled(snapshot.catalog().featureLevel(), FeatureLevel.LEVEL_2, "INSERT OVERWRITE");
+        List<Long> keys = target.partitionNames().stream()
+                .map(name -> PartitionNames.parseName(schema.partitioning(), name))
+                .toList();
+        Overwrite.Scope scope = target.isDynamic()
+                ? Overwrite.Scope.WRITTEN_PARTITIONS
+                : keys.isEmpty() ? Overwrite.Scope.TABLE : Overwrite.Scope.LISTED_PARTITIONS;
+        return new Overwrite(scope, keys, snapshot.logIndex());
     }
 
     private static List<Column> resolveColumns(List<String> names, TableSchema schema) {
@@ -95,8 +137,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
     }
 
     /// Reads the first batch, so that most errors precede the transaction, and a slow aggregate is no stalled upload.
-    private Body openQuery(QueryStatement query, List<Column> columns, StatementContext context) {
-        QueryResult result = queries.openResult(query, context);
+    private static Body openQuery(QueryResult result, List<Column> columns) {
         checkValueCount(result.getColumns().size(), columns.size());
         Iterator<ColumnBatch> batches = Stream.iterate(
                         Optional.ofNullable(result.readBatch()),

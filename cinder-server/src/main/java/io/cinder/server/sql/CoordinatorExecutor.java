@@ -57,11 +57,14 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
                 FeatureLevel.checkSupport(Map.of("coordinator " + member.name(), level), FeatureLevel.SUPPORTED);
             }
         }
-        return requestChange(new FinalizeUpgrade(FeatureLevel.SUPPORTED), context);
+        StatementResult result = requestChange(new FinalizeUpgrade(FeatureLevel.SUPPORTED), context);
+        // The audit log may exist only now.
+        context.beginChange();
+        return result;
     }
 
     private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {
-        context.checkWritable();
+        context.beginChange();
         context.callCoordinator(change);
         return StatementResult.DONE;
     }

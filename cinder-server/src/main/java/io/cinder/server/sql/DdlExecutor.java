@@ -10,6 +10,7 @@ import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
+import io.cinder.protocol.ddl.RenameTable;
 import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -57,6 +58,7 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                         create.ifNotExists());
             case DdlStatement.AlterColumns alter -> createColumnChanges(alter, requestId, context);
             case DdlStatement.SetProperties set -> createPropertyChanges(set, requestId, context);
+            case DdlStatement.RenameTable rename -> createRename(rename, requestId, context);
             case DdlStatement.DropTable drop ->
                 new DropTable(
                         requestId,
@@ -83,6 +85,22 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
         };
     }
 
+    /// Grants refer to names, so the user needs ADMIN on both.
+    private static DdlCommand createRename(
+            DdlStatement.RenameTable statement, UUID requestId, StatementContext context) {
+        String databaseName = authorizeTable(statement.table(), context);
+        FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "Renaming a table");
+        QualifiedName newName = statement.newName();
+        if (newName.databaseName() != null && !databaseName.equalsIgnoreCase(newName.databaseName())) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot move a table from database '%s' to '%s', because labels belong to a database"
+                            .formatted(databaseName, newName.databaseName()));
+        }
+        authorizeTable(new QualifiedName(databaseName, newName.name()), context);
+        return new RenameTable(requestId, databaseName, statement.table().name(), newName.name(), statement.swaps());
+    }
+
     private static DdlCommand createColumnChanges(
             DdlStatement.AlterColumns statement, UUID requestId, StatementContext context) {
         authorizeTable(statement.table(), context);
@@ -94,6 +112,11 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                     switch (change) {
                         case DdlStatement.AddColumn add ->
                             new AlterColumns.Add(ColumnDefaults.normalizeColumn(add.column(), zone), add.comment());
+                        case DdlStatement.ModifyColumn modify -> {
+                            FeatureLevel.checkEnabled(
+                                    context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "MODIFY COLUMN");
+                            yield new AlterColumns.Widen(modify.column(), modify.hasAttributes(), modify.comment());
+                        }
                         case DdlStatement.DropColumn drop -> new AlterColumns.Drop(drop.name());
                     });
         }
@@ -109,12 +132,12 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                 requestId, context.readTable(statement.table()).id(), statement.properties());
     }
 
-    private static String authorizeDatabase(String databaseName, StatementContext context) {
+    static String authorizeDatabase(String databaseName, StatementContext context) {
         return authorizeTable(new QualifiedName(databaseName, Grant.ALL), context);
     }
 
     /// Checks that the user may change `table`, and returns the name of its database.
-    private static String authorizeTable(QualifiedName table, StatementContext context) {
+    public static String authorizeTable(QualifiedName table, StatementContext context) {
         String databaseName = context.resolveDatabaseName(table.databaseName());
         if (databaseName.equalsIgnoreCase(InformationSchema.NAME)) {
             throw new CinderException(ErrorCode.ACCESS_DENIED, "Access denied: information_schema is read-only");
@@ -124,9 +147,9 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
     }
 
     private static TableDefinition copyDefinition(DdlStatement.CreateTableLike statement, StatementContext context) {
-        TableDefinition source = context.readTable(statement.source()).definition();
-        return new TableDefinition(
-                statement.table().name(), source.schema(), source.replicaCount(), source.properties());
+        return context.readTable(statement.source())
+                .definition()
+                .withName(statement.table().name());
     }
 
     private static List<Long> resolvePartitionKeys(QualifiedName table, List<String> names, StatementContext context) {

@@ -37,7 +37,8 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         return openResult(statement, context, true);
     }
 
-    private QueryResult openResult(QueryStatement statement, StatementContext context, boolean storesResult) {
+    /// @param storesResult whether the select list is exact, because its values are converted to the types of a table
+    public QueryResult openResult(QueryStatement statement, StatementContext context, boolean storesResult) {
         QueryResult result = startQuery(statement.sql(), context, storesResult);
         context.addCleanupAction(result::close);
         context.setLastQuery(result);

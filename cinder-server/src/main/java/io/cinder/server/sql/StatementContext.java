@@ -47,6 +47,7 @@ public final class StatementContext {
     private final List<Runnable> cleanupActions = new ArrayList<>();
     private final List<String> warnings = new ArrayList<>();
     private final String sql;
+    private final StatementAudit audit;
     private UserAccount account;
     private boolean columnsOnly;
     private boolean changeRequested;
@@ -56,6 +57,7 @@ public final class StatementContext {
         this.node = node;
         this.session = session;
         this.sql = sql;
+        this.audit = new StatementAudit(node);
         this.account = session.getLoginAccount();
         this.deadlineNanos =
                 System.nanoTime() + session.getVariables().getStatementTimeout().toNanos();
@@ -186,9 +188,19 @@ public final class StatementContext {
 
     public <R> R callCoordinator(LeaderRequest<R> request) {
         if (request instanceof Command) {
-            checkWritable();
+            beginChange();
         }
         return callOnEventLoop(() -> node.coordinator().call(request, getCoordinatorTimeout()));
+    }
+
+    /// Precedes each change other than a plain `INSERT`, and records the statement in the audit log.
+    public void beginChange() {
+        checkWritable();
+        audit.recordStart(this);
+    }
+
+    StatementAudit getAudit() {
+        return audit;
     }
 
     public void checkWritable() {

@@ -112,7 +112,9 @@ public final class StatementService {
             tokens = new TokenCursor(sql);
             StatementResult result = dispatchStatement(tokens, context);
             session.setWarnings(context.getWarnings());
-            if (result instanceof StatementResult.Done done && done.affectedRowCount() > 0) {
+            long affectedRowCount = result instanceof StatementResult.Done done ? done.affectedRowCount() : 0;
+            context.getAudit().recordOutcome("OK", affectedRowCount);
+            if (affectedRowCount > 0) {
                 session.recordWrite();
             }
             writer.writeResult(result);
@@ -120,6 +122,7 @@ public final class StatementService {
             statementCounter.labelValues(outcome).inc();
         } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
             CinderException error = CinderException.from(failure);
+            context.getAudit().recordOutcome(error.getCode().name(), 0);
             session.setWarnings(List.of());
             if (context.mayHaveCommitted(error)) {
                 session.recordWrite();

@@ -22,16 +22,16 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /// Converts between the `PROPERTIES` of `CREATE TABLE` and a [TableDefinition].
-final class TableProperties {
+public final class TableProperties {
     private static final String REPLICATION_NUM = "replication_num";
     private static final String REPLICATION_ALLOCATION = "replication_allocation";
     private static final Pattern DEFAULT_TAG = Pattern.compile("^\\s*tag\\.location\\.default\\s*:");
     /// The smallest group in which a majority survives the loss of one replica.
     private static final String DEFAULT_REPLICA_COUNT = "3";
 
-    /// A change of these neither deletes stored rows nor changes their meaning.
-    private static final List<String> ALTERABLE_KEYS =
-            List.of(TableDefinition.UNLABELLED_LOADS_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY);
+    /// A change of these does not affect the meaning or the location of stored rows.
+    private static final List<String> ALTERABLE_KEYS = List.of(
+            TableDefinition.UNLABELLED_LOADS_PROPERTY, TableDefinition.LABEL_RETENTION_PROPERTY, PartitionTtl.PROPERTY);
 
     private static final List<String> STORED_KEYS = List.of(
             TableDefinition.UNLABELLED_LOADS_PROPERTY,
@@ -42,7 +42,7 @@ final class TableProperties {
 
     private TableProperties() {}
 
-    static TableDefinition createDefinition(DdlStatement.CreateTable statement, int featureLevel) {
+    public static TableDefinition createDefinition(DdlStatement.CreateTable statement, int featureLevel) {
         Map<String, String> properties = new TreeMap<>(statement.properties());
         int replicaCount = removeReplicaCount(properties);
         List<String> unsupportedKeys = properties.keySet().stream()

@@ -2,9 +2,11 @@ package io.cinder.sql.statement;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// Parses [DdlStatement]s.
 public final class DdlParser {
@@ -37,6 +39,7 @@ public final class DdlParser {
             return Optional.of(new DdlStatement.TruncateTable(
                     tokens.parseQualifiedName(), parsePartitionNames(tokens), tokens.accept("FORCE")));
         }
+
         return tokens.accept("ALTER TABLE") ? parseAlterTable(tokens) : Optional.empty();
     }
 
@@ -49,7 +52,7 @@ public final class DdlParser {
                 : new CreateTableParser(tokens).parseDefinition(table, ifNotExists);
     }
 
-    private static List<String> parsePartitionNames(TokenCursor tokens) {
+    static List<String> parsePartitionNames(TokenCursor tokens) {
         if (!tokens.accept("PARTITION", "PARTITIONS")) {
             return List.of();
         }
@@ -63,7 +66,8 @@ public final class DdlParser {
         if (tokens.accept("SET")) {
             return Optional.of(new DdlStatement.SetProperties(table, tokens.parseProperties()));
         }
-        if (tokens.isAt("ADD COLUMN") || tokens.isAt("DROP COLUMN")) {
+
+        if (Stream.of("ADD COLUMN", "DROP COLUMN", "MODIFY COLUMN").anyMatch(tokens::isAt)) {
             return Optional.of(new DdlStatement.AlterColumns(
                     table,
                     tokens.parseList(() -> parseColumnChanges(tokens)).stream()
@@ -79,13 +83,25 @@ public final class DdlParser {
     }
 
     private static List<DdlStatement.ColumnChange> parseColumnChanges(TokenCursor tokens) {
+        if (tokens.accept("MODIFY COLUMN")) {
+            return List.of(parseModifiedColumn(tokens));
+        }
         if (tokens.accept("DROP COLUMN")) {
             return List.of(new DdlStatement.DropColumn(tokens.parseIdentifier()));
         }
-        tokens.expect("ADD COLUMN", "DROP COLUMN");
+        tokens.expect("ADD COLUMN", "DROP COLUMN", "MODIFY COLUMN");
         return tokens.isAt("(")
                 ? tokens.parseParenthesizedList(() -> parseAddedColumn(tokens))
                 : List.of(parseAddedColumn(tokens));
+    }
+
+    private static DdlStatement.ColumnChange parseModifiedColumn(TokenCursor tokens) {
+        // The attributes follow the name, the type and its parenthesized length.
+        Token afterType = tokens.peekToken(tokens.peekToken(2).matches("(") ? 5 : 2);
+        boolean hasAttributes = Stream.of("NULL", "NOT", "DEFAULT").anyMatch(afterType::matches);
+        Column column = ColumnParser.parseColumn(tokens, 0);
+        return new DdlStatement.ModifyColumn(
+                column, hasAttributes, tokens.accept("COMMENT") ? tokens.parseString() : null);
     }
 
     private static DdlStatement.ColumnChange parseAddedColumn(TokenCursor tokens) {
@@ -95,7 +111,7 @@ public final class DdlParser {
         return change;
     }
 
-    private static void checkObjectName(String kind, String name) {
+    static void checkObjectName(String kind, String name) {
         if (!OBJECT_NAME.matcher(name).matches()) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// A statement that changes the catalog or removes partitions. `force` also aborts prepared transactions.
+/// A statement that changes the catalog or removes partitions. `force` bypasses the recycle bin, and aborts prepared
+/// transactions.
 public sealed interface DdlStatement {
     record CreateDatabase(String name, boolean ifNotExists) implements DdlStatement {}
 
@@ -29,9 +30,15 @@ public sealed interface DdlStatement {
 
     record SetProperties(QualifiedName table, Map<String, String> properties) implements DdlStatement {}
 
+    /// @param swaps whether the table exchanges names with another
+    record RenameTable(QualifiedName table, QualifiedName newName, boolean swaps) implements DdlStatement {}
+
     sealed interface ColumnChange {}
 
     record AddColumn(Column column, @Nullable String comment) implements ColumnChange {}
+
+    record ModifyColumn(
+            Column column, boolean hasAttributes, @Nullable String comment) implements ColumnChange {}
 
     record DropColumn(String name) implements ColumnChange {}
 

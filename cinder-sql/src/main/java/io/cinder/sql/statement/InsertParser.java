@@ -14,16 +14,24 @@ public final class InsertParser {
 
     public static Optional<InsertStatement> parseStatement(TokenCursor tokens) {
         tokens.refuse("use INSERT INTO", "INSERT IGNORE", "INSERT OVERWRITE");
-        if (!tokens.accept("INSERT INTO", "INSERT")) {
+        boolean overwrites = tokens.accept("INSERT OVERWRITE TABLE", "INSERT OVERWRITE");
+        if (!overwrites && !tokens.accept("INSERT INTO", "INSERT")) {
             return Optional.empty();
         }
         QualifiedName table = tokens.parseQualifiedName();
+        InsertStatement.OverwriteTarget target = overwrites ? parseTarget(tokens) : null;
         tokens.refuse("each row goes to the partition of its own value", "PARTITION");
         String label = tokens.accept("WITH LABEL") ? tokens.parseIdentifierOrString() : null;
         boolean hasColumnList =
                 tokens.isAt("(") && Stream.of("( SELECT", "( WITH", "( (").noneMatch(tokens::isAt);
         List<String> columnNames = hasColumnList ? tokens.parseParenthesizedList(tokens::parseIdentifier) : List.of();
-        return Optional.of(new InsertStatement(table, label, columnNames, parseSource(tokens)));
+        return Optional.of(new InsertStatement(table, target, label, columnNames, parseSource(tokens)));
+    }
+
+    private static InsertStatement.OverwriteTarget parseTarget(TokenCursor tokens) {
+        return tokens.accept("PARTITION ( * )")
+                ? new InsertStatement.OverwriteTarget(List.of(), true)
+                : new InsertStatement.OverwriteTarget(DdlParser.parsePartitionNames(tokens), false);
     }
 
     private static InsertStatement.Source parseSource(TokenCursor tokens) {

@@ -3,10 +3,20 @@ package io.cinder.sql.statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// `INSERT INTO table [WITH LABEL label] [(columns)] {VALUES rows | query}`.
+/// `INSERT {INTO table | OVERWRITE table [PARTITION (names)]} [WITH LABEL label] [(columns)] {VALUES rows | query}`.
 ///
+/// @param target null for `INSERT INTO`
 /// @param columnNames empty for all columns in table order
-public record InsertStatement(QualifiedName table, @Nullable String label, List<String> columnNames, Source source) {
+public record InsertStatement(
+        QualifiedName table,
+        @Nullable OverwriteTarget target,
+        @Nullable String label,
+        List<String> columnNames,
+        Source source) {
+    /// @param partitionNames empty for the whole table
+    /// @param isDynamic `PARTITION (*)`, which replaces only the partitions that get rows
+    public record OverwriteTarget(List<String> partitionNames, boolean isDynamic) {}
+
     public sealed interface Source {}
 
     public record QuerySource(QueryStatement query) implements Source {}

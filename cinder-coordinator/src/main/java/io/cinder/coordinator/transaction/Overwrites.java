@@ -1,0 +1,145 @@
+package io.cinder.coordinator.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.RecycleBin;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.correction.RowRemovals;
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.PartitionId;
+import io.cinder.protocol.ddl.DropCause;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.Overwrite;
+import io.cinder.protocol.transaction.TransactionRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/// The transactions with an [Overwrite]. They write to staged partitions, which replace the table's in their commit.
+/// Confined to the event loop.
+public final class Overwrites implements CommitCondition {
+    private record StagedPartitions(Map<Long, PartitionId> idsByKey) {}
+
+    private final CatalogState catalog;
+    private final TabletDirectory tablets;
+    private final PartitionAllocator allocator;
+    private final RecycleBin recycleBin;
+    private final RowRemovals removals;
+    private final TwoPhaseConflicts conflicts;
+    private final StoredMap<StagedPartitions> stagedPartitions;
+
+    public Overwrites(
+            StateStore store,
+            CatalogState catalog,
+            TabletDirectory tablets,
+            PartitionAllocator allocator,
+            RecycleBin recycleBin,
+            RowRemovals removals,
+            TwoPhaseConflicts conflicts) {
+        this.catalog = catalog;
+        this.tablets = tablets;
+        this.allocator = allocator;
+        this.recycleBin = recycleBin;
+        this.removals = removals;
+        this.conflicts = conflicts;
+        stagedPartitions = store.openMap(RecordType.OVERWRITE, StagedPartitions.class);
+    }
+
+    /// The new rows may derive from the old ones, so the commit would undo a concurrent load or `DELETE`.
+    @Override
+    public Optional<String> findViolation(OpenTransaction transaction, CommitTransaction commit) {
+        Overwrite overwrite = transaction.request().overwrite();
+        if (overwrite == null) {
+            return Optional.empty();
+        }
+        TableState table = catalog.getTable(commit.tableId());
+        long snapshot = overwrite.unchangedSinceIndex();
+        if (table.isRenamedAfter(snapshot)
+                || Math.max(table.getHistoryStartIndex(), removals.getLastRemovalIndex(table.getId(), Long.MAX_VALUE))
+                        > snapshot) {
+            return Optional.of("The table was renamed, or had rows removed or recovered, during the overwrite");
+        }
+        List<PartitionState> replaced = listReplacedPartitions(
+                table, overwrite, readStagedPartitions(transaction).keySet());
+        if (replaced.stream().anyMatch(partition -> partition.getLastCommitIndex() > snapshot)) {
+            return Optional.of(
+                    "A load committed to a partition during its overwrite, which would discard those rows; pause the loads, or use DELETE");
+        }
+        return conflicts.findPreparedConflict(replaced);
+    }
+
+    /// Returns the staged partition of each key, and creates the missing ones.
+    List<PartitionState> stagePartitions(OpenTransaction transaction, TableState table, List<Long> keys) {
+        Overwrite overwrite = requireNonNull(transaction.request().overwrite());
+        if (overwrite.scope() == Overwrite.Scope.LISTED_PARTITIONS
+                && !Set.copyOf(overwrite.partitionKeys()).containsAll(keys)) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "A row belongs to a partition that the PARTITION clause does not list");
+        }
+        Map<Long, PartitionState> staged = readStagedPartitions(transaction);
+        List<Long> missingKeys =
+                keys.stream().distinct().filter(key -> !staged.containsKey(key)).toList();
+        allocator.checkCapacity(table.getDescriptor().definition(), missingKeys.size());
+        missingKeys.forEach(key -> staged.put(key, allocator.createStagedPartition(table, key)));
+        stagedPartitions.putValue(
+                transaction.id().value(), new StagedPartitions(Maps.transformValues(staged, PartitionState::getId)));
+        return keys.stream().map(key -> requireNonNull(staged.get(key))).toList();
+    }
+
+    /// Runs within the commit of `transaction`, and has no effect unless that is an overwrite.
+    void replacePartitions(OpenTransaction transaction, TableState table) {
+        Overwrite overwrite = transaction.request().overwrite();
+        if (overwrite != null) {
+            Map<Long, PartitionState> staged = readStagedPartitions(transaction);
+            listReplacedPartitions(table, overwrite, staged.keySet())
+                    .forEach(partition -> recycleBin.dropPartition(partition, DropCause.OVERWRITE, /* force= */ false));
+            staged.values().forEach(recycleBin::overwritePartition);
+            stagedPartitions.deleteValue(transaction.id().value());
+        }
+    }
+
+    /// Releases the staged partitions of a transaction that has aborted.
+    public void discardPartitions(TransactionRecord closed) {
+        if (closed.status() instanceof TransactionRecord.Aborted) {
+            stagedPartitions.findValue(closed.id().value()).ifPresent(staged -> {
+                staged.idsByKey().values().forEach(id -> tablets.discardStagedPartition(getPartition(id)));
+                stagedPartitions.deleteValue(closed.id().value());
+            });
+        }
+    }
+
+    private static List<PartitionState> listReplacedPartitions(
+            TableState table, Overwrite overwrite, Set<Long> writtenKeys) {
+        if (overwrite.scope() == Overwrite.Scope.TABLE) {
+            return table.copyPartitions();
+        }
+        return Stream.concat(overwrite.partitionKeys().stream(), writtenKeys.stream())
+                .distinct()
+                .flatMap(key -> table.findPartition(key).stream())
+                .toList();
+    }
+
+    private Map<Long, PartitionState> readStagedPartitions(OpenTransaction transaction) {
+        Map<Long, PartitionState> partitions = new TreeMap<>();
+        stagedPartitions
+                .findValue(transaction.id().value())
+                .ifPresent(staged -> staged.idsByKey().forEach((key, id) -> partitions.put(key, getPartition(id))));
+        return partitions;
+    }
+
+    private PartitionState getPartition(PartitionId id) {
+        return requireNonNull(tablets.getDroppedPartitions().get(id));
+    }
+}

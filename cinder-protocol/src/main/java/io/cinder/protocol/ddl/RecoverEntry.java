@@ -1,0 +1,10 @@
+package io.cinder.protocol.ddl;
+
+import io.cinder.core.codec.TypeId;
+import java.util.UUID;
+
+/// `RECOVER`, for an entry of [ListRecycleBin].
+///
+/// @param name the name that the database or table gets; ignored for a partition
+@TypeId(761)
+public record RecoverEntry(UUID requestId, long entryId, String name) implements DdlCommand {}

@@ -1,0 +1,11 @@
+package io.cinder.protocol.ddl;
+
+import io.cinder.core.codec.TypeId;
+import java.util.UUID;
+
+/// `ALTER TABLE ... RENAME` and `SWAP WITH`. It needs feature level 2.
+///
+/// @param swaps whether a table called `newName` exists, and gets `tableName` in the same step
+@TypeId(763)
+public record RenameTable(UUID requestId, String databaseName, String tableName, String newName, boolean swaps)
+        implements DdlCommand {}
