@@ -100,6 +100,14 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
           runbook: docs/runbook.md#a-disk-is-full
 
+      - alert: CinderHistoryExpiredEarly
+        expr: time() - max(cinder_coordinator_early_expiry_time_seconds) < 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: "The recycle bin lost data before the end of its retention, to make room for loads."
+          runbook: docs/runbook.md#a-disk-is-full
+
       - alert: CinderDiskFailing
         expr: >-
           increase(cinder_storage_disk_failures_total[15m]) > 0
