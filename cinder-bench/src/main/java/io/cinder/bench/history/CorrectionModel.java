@@ -12,6 +12,7 @@ final class CorrectionModel {
 
     /// One bit for each remaining row.
     private final Map<Long, Long> rowBitsByBatchId = new TreeMap<>();
+    private Map<Long, Long> backedUpRowBits = Map.of();
 
     CorrectionModel(Findings findings) {
         this.findings = findings;
@@ -23,6 +24,11 @@ final class CorrectionModel {
             case LOAD -> rowBitsByBatchId.put(step.operand(), (1L << HistoryEvent.CorrectionStep.BATCH_ROW_COUNT) - 1);
             case REVERT -> rowBitsByBatchId.remove(step.operand());
             case DELETE -> rowBitsByBatchId.replaceAll((_, bits) -> bits & ~step.operand());
+            case BACKUP -> backedUpRowBits = Map.copyOf(rowBitsByBatchId);
+            case RESTORE -> {
+                rowBitsByBatchId.clear();
+                rowBitsByBatchId.putAll(backedUpRowBits);
+            }
             case PURGE, REPEAT -> {}
         }
         rowBitsByBatchId.values().removeIf(bits -> bits == 0);

@@ -119,6 +119,10 @@ public sealed interface HistoryEvent {
             /// Deletes the rows whose value is `operand`.
             DELETE,
             PURGE,
+            /// Starts a backup.
+            BACKUP,
+            /// Continues with a table that is restored from the last backup.
+            RESTORE,
             /// Repeats the statement of step number `operand`, which must change nothing.
             REPEAT
         }

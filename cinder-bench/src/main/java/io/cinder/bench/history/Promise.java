@@ -10,7 +10,7 @@ public enum Promise {
     OFFSETS("A query sees each Kafka partition up to its stored offset"),
     NO_STALL("One faulty replica blocks nothing, and the cluster recovers"),
     EXACT("Valid rows are stored exactly; invalid input loads nothing"),
-    CORRECTED("Reverts, deletes and earlier snapshots have exactly their rows");
+    CORRECTED("Reverts, deletes, restores and earlier snapshots have exactly their rows");
 
     private final String statement;
 

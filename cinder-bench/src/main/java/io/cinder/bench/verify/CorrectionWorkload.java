@@ -4,13 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.bench.history.HistoryEvent;
 import io.cinder.bench.history.HistoryEvent.CorrectionStep;
 import io.cinder.bench.history.HistoryEvent.CorrectionStep.Action;
+import io.cinder.sql.statement.SqlText;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -20,13 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /// One client that loads, reverts and deletes in tables of its own, and reads a current and an earlier snapshot after
 /// each step.
-record CorrectionWorkload(VerifyContext context) implements Workload {
+///
+/// @param importDirectory for backups, which run beside the next steps
+record CorrectionWorkload(VerifyContext context, Optional<Path> importDirectory) implements Workload {
     /// Bounds the size of a read, and stays within a table's limit on deletes.
     private static final int STEPS_PER_TABLE = 200;
 
     private static final int STEPS_PER_PURGE = 25;
+    /// Both count from the last purge.
+    private static final int BACKUP_STEP = 6;
+
+    private static final int RESTORE_STEP = 12;
     private static final int MAX_IDLE_MILLIS = 300;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    /// Several runs on one cluster use the same snapshot names.
+    private static final String REPOSITORY = "verify_" + System.currentTimeMillis();
+
+    private record Step(Action action, long operand) {}
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
@@ -41,31 +54,95 @@ record CorrectionWorkload(VerifyContext context) implements Workload {
     /// Returns false if a statement is refused, or the run has ended.
     private boolean runSteps(int tableNumber, RandomGenerator random) {
         String table = "corrected_" + tableNumber;
-        var statements = new ArrayList<String>();
+        var steps = new ArrayList<Step>();
         var snapshots = new ArrayList<Long>();
         long batchCount = 0;
-        while (statements.size() < STEPS_PER_TABLE) {
-            Action action = drawAction(statements.size(), random);
+        while (steps.size() < STEPS_PER_TABLE) {
+            String backupName = "restored_%d_%d".formatted(tableNumber, steps.size() / STEPS_PER_PURGE);
+            int phase = importDirectory.isPresent() ? steps.size() % STEPS_PER_PURGE : 0;
+            if (phase == BACKUP_STEP && !startBackup(table, backupName, random)) {
+                return false;
+            }
+            if (phase == RESTORE_STEP && restoreBackup(table, backupName, random)) {
+                table = backupName;
+                snapshots.clear();
+                // As gateways would, it sends the steps since the backup again.
+                for (int index = steps.size() - (RESTORE_STEP - BACKUP_STEP); index < steps.size(); index++) {
+                    if (!runStep(table, steps, index, snapshots, random)) {
+                        return false;
+                    }
+                }
+            }
+            Action action = drawAction(steps.size(), random);
             long operand = switch (action) {
-                case CREATE, PURGE -> tableNumber;
+                case CREATE, PURGE, BACKUP, RESTORE -> tableNumber;
                 case LOAD -> batchCount++;
                 case REVERT -> random.nextLong(batchCount);
                 case DELETE -> 1L << random.nextInt(CorrectionStep.BATCH_ROW_COUNT);
-                case REPEAT -> random.nextInt(statements.size());
+                case REPEAT -> random.nextInt(steps.size());
             };
-            statements.add(formatStatement(table, action, operand, statements));
-            long startNanos = System.nanoTime();
-            if (!executeStatement(statements.getLast(), random)) {
+            steps.add(new Step(action, operand));
+            if (!runStep(table, steps, steps.size() - 1, snapshots, random)) {
                 return false;
             }
-            context.recordEvent(startNanos, interval -> new CorrectionStep(interval, action, operand));
-            readTable(table, null, random).ifPresent(snapshots::add);
-            if (!snapshots.isEmpty()) {
-                var _ = readTable(table, snapshots.get(random.nextInt(snapshots.size())), random);
-            }
-            Waits.sleepFor(Duration.ofMillis(random.nextInt(MAX_IDLE_MILLIS)));
         }
         return true;
+    }
+
+    private boolean runStep(String table, List<Step> steps, int index, List<Long> snapshots, RandomGenerator random) {
+        long startNanos = System.nanoTime();
+        if (!executeStatement(formatStatement(table, steps, index), random)) {
+            return false;
+        }
+        Step step = steps.get(index);
+        context.recordEvent(startNanos, interval -> new CorrectionStep(interval, step.action(), step.operand()));
+        readTable(table, null, random).ifPresent(snapshots::add);
+        if (!snapshots.isEmpty()) {
+            var _ = readTable(table, snapshots.get(random.nextInt(snapshots.size())), random);
+        }
+        Waits.sleepFor(Duration.ofMillis(random.nextInt(MAX_IDLE_MILLIS)));
+        return true;
+    }
+
+    private boolean startBackup(String table, String name, RandomGenerator random) {
+        context.recordEvent(System.nanoTime(), interval -> new CorrectionStep(interval, Action.BACKUP, 0));
+        Path directory = importDirectory.orElseThrow().toAbsolutePath().resolve(REPOSITORY);
+        return executeStatement(
+                        "CREATE REPOSITORY %s WITH LOCAL ON LOCATION %s"
+                                .formatted(REPOSITORY, SqlText.quoteString("file://" + directory)),
+                        random)
+                && executeStatement("BACKUP SNAPSHOT %s TO %s ON (%s)".formatted(name, REPOSITORY, table), random);
+    }
+
+    /// Replaces `table` with the table `name`, unless a repeated purge has cancelled the backup.
+    private boolean restoreBackup(String table, String name, RandomGenerator random) {
+        long startNanos = System.nanoTime();
+        boolean isRestored = awaitJob("BACKUP", name, random)
+                && executeStatement(
+                        "RESTORE SNAPSHOT %s FROM %s ON (%s AS %s)".formatted(name, REPOSITORY, table, name), random)
+                && awaitJob("RESTORE", name, random)
+                && executeStatement("DROP TABLE IF EXISTS " + table, random);
+        if (isRestored) {
+            context.recordEvent(startNanos, interval -> new CorrectionStep(interval, Action.RESTORE, 0));
+            var _ = readTable(name, null, random);
+        }
+        return isRestored;
+    }
+
+    /// Returns whether the job has finished.
+    private boolean awaitJob(String kind, String name, RandomGenerator random) {
+        RawRequest request =
+                RawRequest.ofSql(VerifyBatch.DATABASE, "SHOW %s WHERE SnapshotName = '%s'".formatted(kind, name));
+        String status = "";
+        while (context.isRunning() && !status.contains("\"FINISHED\"") && !status.contains("\"CANCELLED\"")) {
+            Waits.sleepFor(Duration.ofMillis(MAX_IDLE_MILLIS));
+            status = sendRequest(request, random).body();
+        }
+        if (status.contains("\"CANCELLED\"") && !status.contains("A purge has erased")) {
+            String description = kind + " failed: " + status;
+            context.recordEvent(System.nanoTime(), interval -> new HistoryEvent.Stall(interval, description));
+        }
+        return status.contains("\"FINISHED\"");
     }
 
     private static Action drawAction(int stepIndex, RandomGenerator random) {
@@ -83,8 +160,10 @@ record CorrectionWorkload(VerifyContext context) implements Workload {
         };
     }
 
-    private static String formatStatement(String table, Action action, long operand, List<String> earlierStatements) {
-        return switch (action) {
+    private static String formatStatement(String table, List<Step> steps, int stepIndex) {
+        String labelPrefix = "corrected_" + steps.getFirst().operand();
+        long operand = steps.get(stepIndex).operand();
+        return switch (steps.get(stepIndex).action()) {
             case CREATE ->
                 "CREATE TABLE IF NOT EXISTS %s (batch_id BIGINT, row_bit BIGINT) DISTRIBUTED BY HASH(row_bit) BUCKETS 2"
                         .formatted(table);
@@ -92,17 +171,18 @@ record CorrectionWorkload(VerifyContext context) implements Workload {
                 "INSERT INTO %s WITH LABEL %s_%d VALUES %s"
                         .formatted(
                                 table,
-                                table,
+                                labelPrefix,
                                 operand,
                                 IntStream.range(0, CorrectionStep.BATCH_ROW_COUNT)
                                         .mapToObj(index -> "(%d, %d)".formatted(operand, 1L << index))
                                         .collect(Collectors.joining(", ")));
-            case REVERT -> "REVERT LOAD WHERE LABEL = '%s_%d'".formatted(table, operand);
+            case REVERT -> "REVERT LOAD WHERE LABEL = '%s_%d'".formatted(labelPrefix, operand);
             case DELETE ->
                 "DELETE FROM %s WITH LABEL %s_delete_%d WHERE row_bit = %d"
-                        .formatted(table, table, earlierStatements.size(), operand);
+                        .formatted(table, labelPrefix, stepIndex, operand);
+            case BACKUP, RESTORE -> throw new IllegalArgumentException("A job is not one statement");
             case PURGE -> "ADMIN PURGE TABLE " + table;
-            case REPEAT -> earlierStatements.get(Math.toIntExact(operand));
+            case REPEAT -> formatStatement(table, steps, Math.toIntExact(operand));
         };
     }
 
@@ -111,7 +191,8 @@ record CorrectionWorkload(VerifyContext context) implements Workload {
         while (context.isRunning()) {
             long startNanos = System.nanoTime();
             RawResponse response = sendRequest(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
-            if (response.hasSucceeded()) {
+            // An earlier attempt may have created the repository or submitted the job.
+            if (response.hasSucceeded() || response.body().contains("ALREADY_EXISTS")) {
                 return true;
             }
             Waits.sleepFor(Duration.ofMillis(MAX_IDLE_MILLIS));

@@ -4,6 +4,7 @@ import io.cinder.bench.history.HistoryEvent;
 import io.cinder.bench.history.HistoryFile;
 import io.cinder.client.CinderClient;
 import io.cinder.core.error.CinderException;
+import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
 import java.io.IOException;
@@ -89,7 +90,8 @@ public record Verifier(
         try {
             List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
             if (removesRows) {
-                workloads.add(new CorrectionWorkload(context));
+                workloads.add(
+                        new CorrectionWorkload(context, cluster.localCluster().map(LocalCluster::getImportDirectory)));
             }
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));

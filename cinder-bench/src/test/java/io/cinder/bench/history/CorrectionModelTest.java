@@ -33,6 +33,17 @@ class CorrectionModelTest {
         assertThat(isAccepted(10, true, Map.of(2L, ALL_ROWS))).isFalse();
     }
 
+    @Test
+    void acceptsOnlyTheRowsOfTheBackupAfterRestore() {
+        applyStep(Action.LOAD, 1);
+        applyStep(Action.BACKUP, 0);
+        applyStep(Action.DELETE, 1);
+        applyStep(Action.RESTORE, 0);
+
+        assertThat(isAccepted(10, false, Map.of(1L, ALL_ROWS))).isTrue();
+        assertThat(isAccepted(10, false, Map.of(1L, WITHOUT_FIRST_ROW))).isFalse();
+    }
+
     private void applyStep(Action action, long operand) {
         model.applyStep(new HistoryEvent.CorrectionStep(INTERVAL, action, operand));
     }

@@ -60,6 +60,7 @@ public final class LabelBackups {
                 table.getDescriptor().databaseId(),
                 source.labelDatabaseIds(),
                 Instant.ofEpochMilli(source.epochMillis()));
+        removeDeletedTables();
         storedTables.putValue(table.getId().value(), restored);
         indexTable(restored);
     }
@@ -119,6 +120,18 @@ public final class LabelBackups {
                 .filter(table -> table.databaseId().equals(databaseId)
                         && catalog.findTable(table.id()).isPresent())
                 .map(RestoredTable::snapshotTime);
+    }
+
+    private void removeDeletedTables() {
+        List<RestoredTable> previous = List.copyOf(tables);
+        tables.clear();
+        keyIdsByDatabase.clear();
+        for (RestoredTable table : previous) {
+            catalog.findRetainedTable(table.id())
+                    .ifPresentOrElse(
+                            _ -> indexTable(table),
+                            () -> storedTables.deleteValue(table.id().value()));
+        }
     }
 
     private void indexTable(RestoredTable table) {

@@ -12,7 +12,6 @@ public final class UnsupportedStatements {
     /// Throws `UNSUPPORTED` for a known statement of Doris, StarRocks or MySQL, and returns a syntax error otherwise.
     public static CinderException diagnoseStatement(TokenCursor tokens) {
         tokens.refuse("rows are immutable; use DELETE or REVERT LOAD, then load again", "UPDATE", "REPLACE", "MERGE");
-        tokens.refuse("Cinder has no backups", "BACKUP", "RESTORE", "CREATE REPOSITORY");
 
         tokens.refuse("read the rows with SELECT", "EXPORT");
         tokens.refuse("push the file over HTTP, or use LOAD LABEL", "LOAD DATA", "COPY INTO");

@@ -1,17 +1,21 @@
 package io.cinder.tests.harness;
 
 import io.cinder.client.CinderClient;
+import io.cinder.client.SqlResult;
 import io.cinder.tools.cluster.ClusterOptions;
 import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.cluster.TemporaryCluster;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -84,6 +88,22 @@ public final class TestCluster implements Closeable {
         return client.executeQuery(database, sql).rows().stream()
                 .map(row -> row.stream().map(String::valueOf).collect(Collectors.joining("|")))
                 .toList();
+    }
+
+    /// Runs `BACKUP` or `RESTORE`, and returns the job's row of its listing once it has ended, by column name.
+    public Map<String, String> runBackupJob(String database, String sql) {
+        client.executeStatement(database, sql);
+        Map<String, String> job = new HashMap<>();
+        Waits.waitUntil("the job has ended", TIMEOUT, () -> {
+            SqlResult result = client.executeQuery(database, sql.startsWith("BACKUP") ? "SHOW BACKUP" : "SHOW RESTORE");
+            for (int index = 0; index < result.columns().size(); index++) {
+                job.put(
+                        result.columns().get(index).name(),
+                        String.valueOf(result.rows().getLast().get(index)));
+            }
+            return !job.get("State").endsWith("LOADING");
+        });
+        return job;
     }
 
     /// Sends `request` once to one node, as user root.

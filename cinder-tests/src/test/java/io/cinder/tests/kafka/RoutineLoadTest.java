@@ -53,6 +53,28 @@ class RoutineLoadTest extends RoutineLoadTestBase {
     }
 
     @Test
+    void restoresPausedJobAtTheOffsetsOfItsRows() throws Exception {
+        try (var topic = createTopic(1)) {
+            topic.sendValues(0, List.of(1, 2));
+            topic.createJob(ONLY_ID, FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            topic.executeStatement("CREATE REPOSITORY topics WITH LOCAL ON LOCATION 'file://%s/topics'"
+                    .formatted(cluster.getLocalCluster().getImportDirectory()));
+            cluster.runBackupJob(topic.name, "BACKUP SNAPSHOT early TO topics");
+            topic.sendValues(0, List.of(3));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
+
+            topic.executeStatement("DROP TABLE events");
+            cluster.runBackupJob(topic.name, "RESTORE SNAPSHOT early FROM topics");
+
+            assertThat(topic.showJob()).containsEntry("State", "PAUSED");
+            assertThat(topic.queryRows("SELECT id FROM events ORDER BY id")).containsExactly("1", "2");
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2, 3);
+        }
+    }
+
+    @Test
     void continuesFromStoredOffsetsAndRefusesToSkipOrRepeat() throws Exception {
         try (var topic = createTopic(1)) {
             topic.sendValues(0, List.of(1, 2));

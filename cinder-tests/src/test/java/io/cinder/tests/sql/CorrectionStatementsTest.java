@@ -135,7 +135,11 @@ class CorrectionStatementsTest {
                 .contains(secret);
         assertThat(cluster.findFilesContaining(secret)).contains("data", "rejected-rows", "coordinator");
 
-        assertThat(executeSql("ADMIN PURGE TABLE sales")).contains("affectedRows");
+        executeSql("CREATE REPOSITORY purged WITH LOCAL ON LOCATION 'file://%s/purged'"
+                .formatted(cluster.getLocalCluster().getImportDirectory()));
+        cluster.runBackupJob(database, "BACKUP SNAPSHOT monday TO purged");
+
+        assertThat(executeSql("ADMIN PURGE TABLE sales")).contains("affectedRows", "/purged=[monday]");
 
         assertThat(cluster.findFilesContaining(secret)).isEmpty();
         assertThat(readIds("sales")).containsExactly("3", "5");

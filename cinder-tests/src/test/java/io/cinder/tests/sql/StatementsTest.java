@@ -146,7 +146,7 @@ class StatementsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             DELETE FROM sales                                        | 400 | DELETE is not supported
-            BACKUP SNAPSHOT a.b TO c                                 | 400 | BACKUP is not supported
+            BACKUP SNAPSHOT a.b TO c                                 | 400 | Unknown repository
             SELEC 1                                                  | 400 | expected a statement
             DROP TABLE sales, other                                  | 400 | expected the end of the statement
             TRUNCATE TABLE sales PARTITION (p2027)                   | 404 | Unknown partition
