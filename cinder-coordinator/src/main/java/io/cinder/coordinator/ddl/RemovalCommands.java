@@ -19,6 +19,7 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.ListLabelCommits;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.ScanLabels;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -45,6 +46,9 @@ public record RemovalCommands(
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(RevertLoads.class, this::revertLoads);
         handlers.addDdlCommand(DeleteRows.class, this::deleteRows);
+        handlers.addRead(
+                ListLabelCommits.class,
+                request -> new ListLabelCommits.Response(labels.listLoads(request.databaseId(), request.label())));
         handlers.addRead(ScanLabels.class, this::scanLabels);
     }
 

@@ -2,6 +2,7 @@ package io.cinder.coordinator.label;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
@@ -97,24 +98,31 @@ public final class LabelTable {
 
     /// Returns the commit of `preferredTableId`, or else the newest one of a table that is not dropped.
     public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label, @Nullable TableId preferredTableId) {
-        CommittedLoad load = null;
+        List<CommittedLoad> loads = listLoads(databaseId, label);
+        return loads.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Iterables.tryFind(loads, load -> load.tableId().equals(preferredTableId))
+                        .or(loads.getFirst()));
+    }
+
+    /// Returns the commits of the tables that are not dropped.
+    public List<CommittedLoad> listLoads(DatabaseId databaseId, Label label) {
+        var loads = new ArrayList<CommittedLoad>();
         for (DatabaseId keyId : backups.getKeyDatabaseIds(databaseId)) {
             for (CompactRecord commit : readCommits(computeKey(keyId, label))) {
                 TableState table = catalog.findTable(commit.tableId()).orElse(null);
-                if (table != null
-                        && table.getDescriptor().databaseId().equals(databaseId)
-                        && (load == null || commit.tableId().equals(preferredTableId))) {
-                    load = new CommittedLoad(
+                if (table != null && table.getDescriptor().databaseId().equals(databaseId)) {
+                    loads.add(new CommittedLoad(
                             commit.transactionId(),
                             commit.tableId(),
                             commit.fingerprint(),
                             commit.commitIndex(),
                             commit.rowCount(),
-                            table.getRemovalCount() > commit.removalCount());
+                            table.getRemovalCount() > commit.removalCount()));
                 }
             }
         }
-        return Optional.ofNullable(load);
+        return loads;
     }
 
     /// Returns whether the record of this commit is still stored, even if it counts as absent.

@@ -180,6 +180,7 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
         result.complete(new PushReport(
                 outcome,
                 transaction == null ? null : transaction.getId(),
+                transaction == null ? null : transaction.getTable().id(),
                 getCounters(),
                 counters.getRejectedRows(),
                 timings));

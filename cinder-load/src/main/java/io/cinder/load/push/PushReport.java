@@ -1,6 +1,7 @@
 package io.cinder.load.push;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.format.RejectedRow;
 import io.cinder.protocol.transaction.LoadCounters;
@@ -11,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /// The outcome of a push, with its counters and timings.
 ///
 /// @param transactionId null if no transaction began
+/// @param tableId likewise
 /// @param counters the rows that were parsed; they are loaded only if the outcome says so
 /// @param rejectedRows the first invalid rows
 public record PushReport(
         PushOutcome outcome,
         @Nullable TransactionId transactionId,
+        @Nullable TableId tableId,
         LoadCounters counters,
         List<RejectedRow> rejectedRows,
         Timings timings) {
@@ -34,6 +37,7 @@ public record PushReport(
     public static PushReport ofRefusal(CinderException error) {
         return new PushReport(
                 new PushOutcome.Failed(error),
+                null,
                 null,
                 LoadCounters.ZERO,
                 List.of(),

@@ -10,6 +10,7 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.ListLabelCommits;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.ScanLabels;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,26 +65,42 @@ final class LoadReverter {
     }
 
     StatementResult revertLabel(Label label) {
-        GetLabelState.Response state = context.callCoordinator(new GetLabelState(database.id(), label));
-        CommittedLoad load = state.load();
-        if (load == null) {
+        List<CommittedLoad> commits = context.callCoordinator(new ListLabelCommits(database.id(), label))
+                .loads();
+        if (commits.isEmpty()) {
+            GetLabelState.Response state = context.callCoordinator(new GetLabelState(database.id(), label));
             throw new CinderException(
                     ErrorCode.TRANSACTION_NOT_FOUND,
                     "Label '%s' is not committed in database '%s': its state is %s"
                             .formatted(label, database.name(), state.state()));
         }
-        if (DeleteRows.isDelete(load)) {
+        if (commits.stream().allMatch(DeleteRows::isDelete)) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
                     "Label '%s' belongs to a DELETE; insert its rows again from FOR TIME AS OF".formatted(label));
         }
+        List<Match> matches = commits.stream()
+                .filter(load -> !DeleteRows.isDelete(load))
+                .map(load -> createMatch(label, load))
+                .toList();
+        revertLoads(matches, label.text());
+        return new StatementResult.Done(
+                matches.stream().mapToLong(Match::rowCount).sum(),
+                matches.stream()
+                        .map(match -> "Reverted: label=%s txnId=%s table=%s"
+                                .formatted(
+                                        label,
+                                        match.transactionId(),
+                                        match.table().getName()))
+                        .collect(Collectors.joining("; ")));
+    }
+
+    private Match createMatch(Label label, CommittedLoad load) {
         TableDescriptor table = context.readCatalog()
                 .findTable(load.tableId())
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.TABLE_NOT_FOUND, "The table of label '%s' has been dropped".formatted(label)));
-        revertLoads(List.of(new Match(table, label, load.transactionId(), load.rowCount())), label.text());
-        return new StatementResult.Done(
-                load.rowCount(), "Reverted: label=%s txnId=%s".formatted(label, load.transactionId()));
+        return new Match(table, label, load.transactionId(), load.rowCount());
     }
 
     StatementResult revertMatches(CorrectionStatement.RevertPattern statement) {

@@ -40,7 +40,7 @@ record TablePurger(NodeContext node, StatementContext context) {
         List<TransactionId> openIds = tableIds.stream()
                 .flatMap(tableId -> eraseRows(tableId).stream())
                 .toList();
-        var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name());
+        var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name(), tableIds);
         context.callOnEventLoop(() -> Futures.allOf(node.metadata().getCachedNodes().stream()
                 .filter(peer -> peer.membership() != NodeMembership.REMOVED)
                 .map(peer -> node.rpc().call(peer.address(), request, context.getRemainingTime()))

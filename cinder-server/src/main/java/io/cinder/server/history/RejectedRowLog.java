@@ -1,8 +1,11 @@
 package io.cinder.server.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.UrlEscapers;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.format.RejectedRow;
@@ -62,6 +65,7 @@ public final class RejectedRowLog {
 
     /// @param rows the first of the `rejectedRowCount` rows
     /// @param userName null if release 0.1.0 stored the attempt
+    /// @param tableId lets a purge find the attempt after a rename; 0 from release 0.1.0
     public record Attempt(
             String database,
             String table,
@@ -69,7 +73,8 @@ public final class RejectedRowLog {
             long txnId,
             long rejectedRowCount,
             List<RejectedRow> rows,
-            @Nullable String userName) {}
+            @Nullable String userName,
+            long tableId) {}
 
     @TypeId(713)
     record FindAttempts(String databaseName, String label) implements Request<FoundAttempts> {}
@@ -77,7 +82,8 @@ public final class RejectedRowLog {
     record FoundAttempts(List<Attempt> attempts) {}
 
     @TypeId(351)
-    public record DeleteAttempts(String databaseName, String tableName) implements Request<Empty> {}
+    public record DeleteAttempts(String databaseName, String tableName, List<TableId> tableIds)
+            implements Request<Empty> {}
 
     /// Lists the stored files, so the event loop must not call this.
     public RejectedRowLog(NodeContext node) throws IOException {
@@ -116,7 +122,8 @@ public final class RejectedRowLog {
                     transactionId.value(),
                     report.counters().rejectedRowCount(),
                     report.rejectedRows(),
-                    request.userName());
+                    request.userName(),
+                    requireNonNull(report.tableId()).value());
             fileThread.execute(() -> storeAttempt(attempt));
         }
     }
@@ -140,8 +147,9 @@ public final class RejectedRowLog {
 
     private Empty deleteAttempts(DeleteAttempts request) {
         try {
-            files.deleteAttempts(attempt -> attempt.database().equalsIgnoreCase(request.databaseName())
-                    && attempt.table().equalsIgnoreCase(request.tableName()));
+            files.deleteAttempts(attempt -> request.tableIds().contains(new TableId(attempt.tableId()))
+                    || (attempt.database().equalsIgnoreCase(request.databaseName())
+                            && attempt.table().equalsIgnoreCase(request.tableName())));
             return Empty.INSTANCE;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -59,6 +59,7 @@ class RejectedRowFilesTest {
                 transactionId,
                 1,
                 List.of(new RejectedRow(2, "amount", "x", "not a number")),
-                "gateway");
+                "gateway",
+                1);
     }
 }

@@ -39,7 +39,7 @@ class CatalogStatementsTest {
                         "Database|" + database + "|DROP_DATABASE|0");
 
         cluster.queryRows("information_schema", "RECOVER DATABASE " + database);
-        executeAll("CREATE TABLE sales (id INT)");
+        executeAll("CREATE TABLE sales (id INT)", "INSERT INTO sales WITH LABEL first VALUES (9)");
         assertThat(executeSql("RECOVER TABLE sales")).contains("ALREADY_EXISTS");
         executeAll("RECOVER TABLE sales AS old_sales", "RECOVER PARTITION p20200101 FROM old_sales");
 
@@ -47,6 +47,8 @@ class CatalogStatementsTest {
                         "INSERT INTO old_sales WITH LABEL first VALUES (1, '2020-01-01', 'a'), (2, '2020-01-09', 'b')"))
                 .contains("Label Already Exists");
         assertThat(readIds("old_sales")).containsExactly("1", "2");
+        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'first'")).contains("\"affectedRows\":3");
+        assertThat(readIds("old_sales UNION SELECT id FROM sales")).isEmpty();
         executeAll("DROP TABLE old_sales FORCE");
         assertThat(executeSql("RECOVER TABLE old_sales")).contains("The recycle bin has no table");
     }
