@@ -40,13 +40,30 @@ The last is built. One further record per commit, numbered consecutively, serves
 An overwritten email address was still on all three disks after 13 minutes: in recycled logs, and in the unused parts of shared
 files. A purge rewrites the segments with removed rows, and then replaces every file that is not entirely live.
 
-No answer depends on the erasure, because the removals stay. Only the reverse needs a guard: a running query from before a
-removal must not read an erased segment. Such segments are copied to peers and merged, so the guard is a footer field.
+A running query from before a removal must not read an erased segment. Such segments are copied to peers and merged, so the guard is a footer field.
 
 A replica that has finished can fetch a merge from one that has not. Passes therefore repeat until two in a row find nothing.
 
-Two steps are not built. Releasing a removal after a purge needs proof that no old disk holds its rows, and so a mark on every
-rowset, in checkpoints and in repair. Erasing during ordinary merges would put predicates on the path of every load.
+Erasing during ordinary merges is not built: it would put predicates on the path of every load.
+
+## Releasing removals
+
+At first removals outlived a purge, so a table took 256 deletes in all, and their literals stayed on the coordinators. With 20
+deletes, a scan of 20 million rows took 1.5 s instead of 0.28 s. After a purge that releases them, it takes 0.25 s.
+
+A release needs proof that no old disk brings the rows back.
+
+| Option | Result |
+|---|---|
+| A mark on every rowset | Our first guess, and the reason to postpone this. Checkpoints, repair and merges would all carry it. |
+| Keep the removals, but send them only to old disks | Keeps the literals. |
+| The applied log index in each disk's checkpoint | Built. After the erasure, every disk writes one beyond a barrier entry. A starting node discards the table's rowsets on a disk below it. |
+
+Two holes remained. A node can return with an old disk between its check and the release, so the release names the checked
+incarnations; `PurgeFaultTest` fails without that, and without the discard. An old disk's pending parts are not rowsets yet, so
+the release also waits until their binding records are gone.
+
+Each coordinator then compacts its store, takes a snapshot and deletes the earlier ones, which removes the literals.
 
 ## Measurements
 
