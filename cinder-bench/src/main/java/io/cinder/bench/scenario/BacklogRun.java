@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /// Loads a backlog into one table beside live pushes and queries, and measures that from the fault, if there is one.
@@ -58,6 +59,7 @@ final class BacklogRun {
             ListMultimap<String, RequestSample> batches,
             double megabytesPerSecond,
             double megabytesPerCpuSecond,
+            double uncommittedWorkRatio,
             RequestSamples livePushes,
             RequestSamples queries,
             RequestSamples earlierPushes,
@@ -112,6 +114,7 @@ final class BacklogRun {
         Progress start;
         Progress end;
         long recoveredNanos;
+        ClusterMonitor.Metrics startMetrics = context.monitor().fetchNodeMetrics(survivorCount);
         try (live) {
             live.startOpenLoopPushes(
                     LIVE_PUSHES_PER_SECOND,
@@ -147,6 +150,7 @@ final class BacklogRun {
                 batches,
                 megabytes * 1e9 / (double) (end.nanoTime() - start.nanoTime()),
                 megabytes / (end.cpuSeconds() - start.cpuSeconds()),
+                measureUncommittedWork(startMetrics),
                 pushes.selectScheduled(availableNanos, end.nanoTime()),
                 live.getQueries().selectScheduled(availableNanos, end.nanoTime()),
                 pushes.selectEnded(backlogNanos - RECOVERY_TIME.toNanos(), backlogNanos),
@@ -192,6 +196,16 @@ final class BacklogRun {
             context.closeNodeConnections();
             cluster.start();
         }
+    }
+
+    /// Returns the share of the time to hash, parse and encode that attempts without a commit took.
+    private double measureUncommittedWork(ClusterMonitor.Metrics start) {
+        ClusterMonitor.Metrics end = context.monitor().fetchNodeMetrics(survivorCount);
+        // The counters of a restarted node begin at zero.
+        ToDoubleFunction<String> getIncrease = series -> end.getValues(series).sum()
+                - (fault == Fault.KILL_ALL ? 0 : start.getValues(series).sum());
+        return getIncrease.applyAsDouble("cinder_push_wasted_worker_seconds_total")
+                / getIncrease.applyAsDouble("cinder_push_worker_seconds_total");
     }
 
     private Progress measureProgress() {

@@ -75,6 +75,11 @@ public final class ClusterMonitor implements AutoCloseable {
         return fetchMetrics(nodes);
     }
 
+    /// Leaves out the nodes after the first `nodeCount`, which may be down.
+    Metrics fetchNodeMetrics(int nodeCount) {
+        return fetchMetrics(nodes.subList(0, nodeCount));
+    }
+
     /// Waits until every replica is complete and compacted and the segment logs are reclaimed. Returns false on
     /// timeout.
     public boolean waitUntilSettled() {

@@ -170,6 +170,7 @@ record ReconnectBurstScenario(BenchContext context) {
                 "wastedCpuRatio",
                 1 - burst.megabytesPerCpuSecond() / control.megabytesPerCpuSecond(),
                 MAX_WASTED_CPU_RATIO);
+        report.addWithMaximum("uncommittedWorkRatio", burst.uncommittedWorkRatio(), MAX_WASTED_CPU_RATIO);
     }
 
     private void reportLatency(BacklogRun.Result burst, BacklogRun.Result control) {

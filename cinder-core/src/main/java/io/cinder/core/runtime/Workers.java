@@ -23,6 +23,11 @@ public interface Workers {
         return Integer.MAX_VALUE;
     }
 
+    /// Returns how many `BACKLOG` tasks can run now without delaying other requests.
+    default int getPacedBacklogParallelism() {
+        return Integer.MAX_VALUE;
+    }
+
     /// Gives the waiting and later tasks of `workClass` new threads, because the running ones may never return.
     default void replaceThreads(WorkClass workClass) {}
 }

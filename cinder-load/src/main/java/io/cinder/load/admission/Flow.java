@@ -26,6 +26,11 @@ final class Flow {
     final NavigableMap<Long, Request> newRequests = new TreeMap<>();
     int ticketCount;
     long usedBytes;
+
+    /// The part of `usedBytes` that is not encoded yet.
+    long grantedBytes;
+
+    private boolean isNewestNext;
     private long windowBytes;
 
     Flow(FlowKey key, long initialWindowBytes) {
@@ -37,9 +42,8 @@ final class Flow {
         return windowBytes;
     }
 
-    /// Returns whether loads that are not small wait for admission.
-    boolean isBacklog() {
-        return key.sizeClass() != FlowKey.SizeClass.SMALL && !newRequests.isEmpty();
+    boolean isSmall() {
+        return key.sizeClass() == FlowKey.SizeClass.SMALL;
     }
 
     boolean hasRequests() {
@@ -47,22 +51,23 @@ final class Flow {
     }
 
     /// Admitted loads come first, oldest first, so that work is concentrated on few loads, which then finish.
-    Request getNextRequest(long nowNanos) {
+    Request selectRequest(long nowNanos) {
         if (!admittedRequests.isEmpty()) {
             return admittedRequests.firstEntry().getValue();
         }
+        // Both ends take turns, so a load that arrives after a burst does not wait for it, and the burst still drains.
         Request oldest = newRequests.firstEntry().getValue();
-        return nowNanos - oldest.startNanos() <= MAX_FIFO_WAIT_NANOS
-                ? oldest
-                : newRequests.lastEntry().getValue();
+        boolean selectsNewest = isNewestNext || nowNanos - oldest.startNanos() > MAX_FIFO_WAIT_NANOS;
+        isNewestNext = !isNewestNext;
+        return selectsNewest ? newRequests.lastEntry().getValue() : oldest;
     }
 
     /// Doubles the window in each round trip, or halves it while writes queue on replicas. That bounds the queue of a
     /// replica that many loaders share.
-    void recordWrite(long sizeBytes, long durationNanos, long maxWindowBytes) {
+    void recordWrite(long sizeBytes, long durationNanos, long maxWindowBytes, boolean isBacklog) {
 
         boolean isCongested =
-                durationNanos > (isBacklog() ? MIN_CONGESTED_BACKLOG_WRITE_NANOS : MIN_CONGESTED_WRITE_NANOS);
+                durationNanos > (isBacklog ? MIN_CONGESTED_BACKLOG_WRITE_NANOS : MIN_CONGESTED_WRITE_NANOS);
         windowBytes =
                 Math.clamp(isCongested ? windowBytes - sizeBytes / 2 : windowBytes + sizeBytes, 1, maxWindowBytes);
     }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Bounds a node's work in progress: the bytes that are being encoded or replicated. It belongs to the event loop.
@@ -20,14 +21,21 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A user may hold as much as remains free, and a [Flow] as much as remains free for its user. So shares become equal
 /// under contention, and there is room for a newcomer without a reservation.
+///
+/// A flow of large loads with a standing queue is a *backlog*. Its clients wait anyway, so all backlogs together get
+/// only the chunks that their workers can take. More would queue wherever other requests must pass too.
 public final class LoadAdmission {
     private static final int INITIAL_WINDOW_CHUNK_COUNT = 4;
 
     /// The messages and the fsyncs of a tiny load cost about as much as this fraction of a chunk.
     private static final int MIN_COST_DIVISOR = 32;
 
+    /// Fewer large loads also wait at times when they merely arrive together.
+    private static final int MIN_BACKLOG_LOAD_COUNT = 4;
+
     private final Scheduler scheduler;
     private final long capacityBytes;
+    private final LongSupplier backlogTaskCount;
     private final long chunkBytes;
     private final long maxWaitingCount;
     private final Map<FlowKey, Flow> flows = new HashMap<>();
@@ -41,12 +49,20 @@ public final class LoadAdmission {
 
     private long usedBytes;
     private long ticketCount;
+    private boolean hasBacklog;
     private boolean isDispatchScheduled;
 
+    /// @param backlogTaskCount gives the number of chunks of backlogs that workers can take now
     /// @param maxWaitingCount the most loads that wait for their first grant
-    public LoadAdmission(Scheduler scheduler, long capacityBytes, long chunkBytes, long maxWaitingCount) {
+    public LoadAdmission(
+            Scheduler scheduler,
+            long capacityBytes,
+            LongSupplier backlogTaskCount,
+            long chunkBytes,
+            long maxWaitingCount) {
         this.scheduler = scheduler;
         this.capacityBytes = capacityBytes;
+        this.backlogTaskCount = backlogTaskCount;
         this.chunkBytes = chunkBytes;
         this.maxWaitingCount = maxWaitingCount;
     }
@@ -74,7 +90,7 @@ public final class LoadAdmission {
     private void dispatchRequests() {
         for (Flow flow = selectFlow(); flow != null; flow = selectFlow()) {
             waitingFlows.addLast(flow);
-            Request request = flow.getNextRequest(scheduler.getNanoTime());
+            Request request = flow.selectRequest(scheduler.getNanoTime());
             request.ticket().grantRequest(request);
         }
         while (getWaitingCount() > maxWaitingCount) {
@@ -84,21 +100,40 @@ public final class LoadAdmission {
     }
 
     private @Nullable Flow selectFlow() {
-
+        int largeWaitingCount = 0;
+        long backlogGrantedBytes = 0;
+        long backlogWriteBytes = 0;
+        for (Flow flow : waitingFlows) {
+            if (!flow.isSmall() && !flow.newRequests.isEmpty()) {
+                largeWaitingCount += flow.newRequests.size();
+                backlogGrantedBytes += flow.grantedBytes;
+                backlogWriteBytes += flow.usedBytes - flow.grantedBytes;
+            }
+        }
+        hasBacklog = largeWaitingCount >= (hasBacklog ? 1 : MIN_BACKLOG_LOAD_COUNT);
         Flow selected = null;
         for (Flow flow : waitingFlows) {
-            long userFreeBytes = capacityBytes - usedBytes - getUserBytes(flow);
-            // Grants are whole chunks, which can take more than was free. Small loads must not wait for that to end.
-            long minShareBytes = flow.key.sizeClass() == FlowKey.SizeClass.SMALL && userFreeBytes > -capacityBytes / 4
-                    ? chunkBytes
-                    : 0;
-            boolean hasCapacity =
-                    flow.usedBytes < Math.min(Math.max(userFreeBytes, minShareBytes), flow.getWindowBytes());
+            boolean hasCapacity = flow.usedBytes < computeShare(flow, backlogWriteBytes)
+                    && (!isBacklog(flow) || backlogGrantedBytes < backlogTaskCount.getAsLong() * chunkBytes);
             if (hasCapacity && (selected == null || getUserBytes(flow) < getUserBytes(selected))) {
                 selected = flow;
             }
         }
         return selected;
+    }
+
+    private long computeShare(Flow flow, long backlogWriteBytes) {
+        long shareBytes = capacityBytes - usedBytes - getUserBytes(flow);
+        // Grants are whole chunks, which can take more than was free. Small loads must not wait for that to end.
+        if (flow.isSmall() && shareBytes > -capacityBytes / 4) {
+            // Beside a backlog they get as much of the replicas, but not the processors that it leaves free.
+            shareBytes = hasBacklog ? Math.max(backlogWriteBytes, chunkBytes) : Math.max(shareBytes, chunkBytes);
+        }
+        return Math.min(shareBytes, flow.getWindowBytes());
+    }
+
+    private boolean isBacklog(Flow flow) {
+        return hasBacklog && !flow.isSmall() && !flow.newRequests.isEmpty();
     }
 
     private long getUserBytes(Flow flow) {
@@ -125,6 +160,7 @@ public final class LoadAdmission {
         private final long sequenceNumber;
         private final Consumer<CinderException> onRefused;
         private long heldBytes;
+        private long grantedBytes;
         private boolean isAdmitted;
         private boolean isClosed;
 
@@ -141,6 +177,17 @@ public final class LoadAdmission {
                 waitingCount.addAndGet(isAdmitted ? 0 : 1);
                 waitingFlows.add(flow);
                 scheduleDispatch();
+            }
+        }
+
+        /// Changes the granted bytes that are not encoded yet.
+        ///
+        /// @param deltaBytes negative to release
+        public void addGrantedBytes(long deltaBytes) {
+            if (!isClosed) {
+                grantedBytes += deltaBytes;
+                flow.grantedBytes += deltaBytes;
+                addBytes(deltaBytes);
             }
         }
 
@@ -163,12 +210,12 @@ public final class LoadAdmission {
         /// Reports how long the replicas took to store `sizeBytes`.
         public void recordWrite(long sizeBytes, long durationNanos) {
             // The share of a flow that is alone.
-            flow.recordWrite(computeCost(sizeBytes), durationNanos, Math.max(chunkBytes, capacityBytes / 3));
+            flow.recordWrite(
+                    computeCost(sizeBytes), durationNanos, Math.max(chunkBytes, capacityBytes / 3), isBacklog());
         }
 
-        /// See [Flow#isBacklog].
         public boolean isBacklog() {
-            return flow.isBacklog();
+            return LoadAdmission.this.isBacklog(flow);
         }
 
         /// Releases everything, and ignores later changes.
@@ -177,6 +224,7 @@ public final class LoadAdmission {
                 return;
             }
             removeRequest();
+            addGrantedBytes(-grantedBytes);
             addBytes(-heldBytes);
             isClosed = true;
             if (--flow.ticketCount == 0) {
@@ -187,7 +235,7 @@ public final class LoadAdmission {
         private void grantRequest(Request request) {
             removeRequest();
             isAdmitted = true;
-            addBytes(request.sizeBytes());
+            addGrantedBytes(request.sizeBytes());
             request.onGranted().run();
         }
 

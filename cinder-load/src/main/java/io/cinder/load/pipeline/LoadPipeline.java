@@ -12,12 +12,14 @@ import io.cinder.load.admission.LoadAdmission;
 import io.cinder.load.admission.LoadMemory;
 import io.cinder.load.pipeline.InputFeeder.ReservedPart;
 import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +68,7 @@ public final class LoadPipeline {
     private final StreamReader reader;
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final CompletableFuture<InputSummary> result = new CompletableFuture<>();
+    private final AtomicLong taskNanos = new AtomicLong();
     private State state = State.QUEUED;
     private Cancellable timer = () -> {};
     private @Nullable Target target;
@@ -110,7 +113,8 @@ public final class LoadPipeline {
         requestGrant(() -> {
             state = State.BUFFERING;
             timer.cancel();
-            scheduleStallCheck();
+            // Only this grant precedes the client's bytes, and it may be the only one of a backlog.
+            scheduleStallCheck(context.config().stallTimeout().dividedBy(4));
             chargeReader(0);
             if (state != State.CLOSED) {
                 onAdmitted.run();
@@ -150,6 +154,11 @@ public final class LoadPipeline {
         return ticket.isBacklog();
     }
 
+    /// Returns how long workers have hashed, parsed and encoded the input.
+    public Duration getWorkerTime() {
+        return Duration.ofNanos(taskNanos.get());
+    }
+
     /// Fails the result, unless it is complete.
     public void cancel(CinderException cause) {
         if (state != State.CLOSED) {
@@ -174,9 +183,9 @@ public final class LoadPipeline {
     }
 
     /// A load that waits for its client returns its grant, and passes on what it holds if other loads need the memory.
-    private void scheduleStallCheck() {
-        timer = context.scheduler().schedule(context.config().stallTimeout(), () -> {
-            scheduleStallCheck();
+    private void scheduleStallCheck(Duration delay) {
+        timer = context.scheduler().schedule(delay, () -> {
+            scheduleStallCheck(context.config().stallTimeout());
             if (!feeder.isAwaitingClient()) {
                 return;
             }
@@ -229,7 +238,7 @@ public final class LoadPipeline {
     }
 
     private void resizeGrant(long sizeBytes) {
-        ticket.addBytes(sizeBytes - grantedBytes);
+        ticket.addGrantedBytes(sizeBytes - grantedBytes);
         grantedBytes = sizeBytes;
     }
 
@@ -251,8 +260,14 @@ public final class LoadPipeline {
         account.addBytes(hasMoreOutput ? chunkBytes : 0);
         long taskIndex = startedTaskCount++;
         RowEncoder encoder = target == null ? null : target.encoder();
-        CompletableFuture<TaskResult> taskResult = context.tasks()
-                .submitTask(isBacklog(), workspace -> runTask(taskIndex, next.part(), encoder, workspace));
+        CompletableFuture<TaskResult> taskResult = context.tasks().submitTask(isBacklog(), workspace -> {
+            long startNanos = context.scheduler().getNanoTime();
+            try {
+                return runTask(taskIndex, next.part(), encoder, workspace);
+            } finally {
+                taskNanos.addAndGet(context.scheduler().getNanoTime() - startNanos);
+            }
+        });
         tasks.add(new Task(taskIndex, next.reservedBytes(), grantedBytes, taskResult));
         grantedBytes = 0;
         hasMoreOutput = false;
@@ -298,7 +313,7 @@ public final class LoadPipeline {
         TaskResult taskResult = task.result().join();
         boolean isLast = taskResult.step().isLast();
         account.addBytes(-task.reservedBytes());
-        ticket.addBytes(-task.grantedBytes());
+        ticket.addGrantedBytes(-task.grantedBytes());
         if (target != null && taskResult.encodedChunk() != null) {
             writeChunk(target, taskResult.encodedChunk(), isLast);
         }

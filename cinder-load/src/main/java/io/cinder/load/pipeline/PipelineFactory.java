@@ -33,16 +33,17 @@ public final class PipelineFactory {
 
     public PipelineFactory(Environment environment, PipelineConfig config, PrometheusRegistry registry) {
         pool = environment.memory().getPool(MemoryShare.LOAD);
+        var tasks = new TaskQueue(environment, config);
         context = new PipelineContext(
                 environment.scheduler(),
                 environment.workers(),
                 environment.disk(),
                 new AtomicLong(),
                 config,
-                createAdmission(environment, config),
+                createAdmission(environment, config, tasks),
                 new LoadMemory(environment.scheduler(), pool, config.memoryBudgetBytes()),
                 new EncoderCache(),
-                new TaskQueue(environment, config));
+                tasks);
         lastPushNanos = environment.scheduler().getNanoTime() - RECENT_PUSH_NANOS;
         GaugeWithCallback.builder()
                 .name("cinder_load_memory_bytes")
@@ -58,7 +59,7 @@ public final class PipelineFactory {
 
     /// Work in progress gets at most a quarter of the memory. Waiting loads get three eighths, which leaves stream
     /// state for admitted ones.
-    private static LoadAdmission createAdmission(Environment environment, PipelineConfig config) {
+    private static LoadAdmission createAdmission(Environment environment, PipelineConfig config, TaskQueue tasks) {
         long maxBytes = config.memoryBudgetBytes() / 4;
         long chunkCount = Math.max(
                 MIN_CAPACITY_CHUNK_COUNT,
@@ -66,6 +67,7 @@ public final class PipelineFactory {
         return new LoadAdmission(
                 environment.scheduler(),
                 Math.min(maxBytes, chunkCount * config.chunkBytes()),
+                () -> Math.min(tasks.getMaxBacklogCount(), environment.workers().getPacedBacklogParallelism()),
                 config.chunkBytes(),
                 Math.ceilDiv(config.memoryBudgetBytes() / 8 * 3, InputFeeder.MAX_WAITING_BYTES));
     }

@@ -44,6 +44,10 @@ final class TaskQueue {
                 2 * environment.workers().getParallelism(WorkClass.LOAD));
     }
 
+    long getMaxBacklogCount() {
+        return Math.ceilDiv(maxRunningCount, 4);
+    }
+
     <T> CompletableFuture<T> submitTask(boolean isBacklog, Function<TaskWorkspace, T> task) {
         var result = new CompletableFuture<T>();
         (isBacklog ? backlogTasks : tasks).add(() -> {
@@ -77,7 +81,7 @@ final class TaskQueue {
             tasks.remove().run();
         }
         while (runningCount < maxRunningCount
-                && runningBacklogCount < Math.ceilDiv(maxRunningCount, 4)
+                && runningBacklogCount < getMaxBacklogCount()
                 && !backlogTasks.isEmpty()) {
             backlogTasks.remove().run();
         }

@@ -7,6 +7,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
 
 /// The Prometheus metrics of a node's pushes.
 final class PushMetrics {
@@ -15,6 +16,8 @@ final class PushMetrics {
     private final Counter loadedRows;
     private final Counter rejectedRows;
     private final Counter loadedBytes;
+    private final Counter workerSeconds;
+    private final Counter wastedWorkerSeconds;
     private final Histogram duration;
 
     PushMetrics(PrometheusRegistry registry) {
@@ -35,6 +38,12 @@ final class PushMetrics {
         rejectedRows = registerCounter(registry, "cinder_push_rejected_rows_total", "Invalid rows of all pushes");
         loadedBytes =
                 registerCounter(registry, "cinder_push_loaded_bytes_total", "Decompressed input of committed pushes");
+        workerSeconds = registerCounter(
+                registry, "cinder_push_worker_seconds_total", "Time to hash, parse and encode all pushes");
+        wastedWorkerSeconds = registerCounter(
+                registry,
+                "cinder_push_wasted_worker_seconds_total",
+                "The part of that time for duplicate and failed pushes");
         duration = Histogram.builder()
                 .name("cinder_push_duration_seconds")
                 .help("Time from the request to the visibility of committed pushes")
@@ -48,9 +57,13 @@ final class PushMetrics {
         runningPushes.inc();
     }
 
-    void recordReport(PushReport report) {
+    void recordReport(PushReport report, Duration workerTime) {
         runningPushes.dec();
         rejectedRows.inc(report.counters().rejectedRowCount());
+        workerSeconds.inc(Unit.nanosToSeconds(workerTime.toNanos()));
+        if (!(report.outcome() instanceof PushOutcome.Loaded || report.outcome() instanceof PushOutcome.Pending)) {
+            wastedWorkerSeconds.inc(Unit.nanosToSeconds(workerTime.toNanos()));
+        }
         switch (report.outcome()) {
             case PushOutcome.Loaded _ -> {
                 pushes.labelValues("LOADED").inc();

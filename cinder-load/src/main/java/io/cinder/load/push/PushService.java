@@ -39,7 +39,7 @@ public final class PushService {
 
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
-        return runPush(request, () -> new OnePhasePush(loader, attemptTracker, request, body).start());
+        return runPush(request, () -> new OnePhasePush(loader, attemptTracker, request, body));
     }
 
     /// Like [#startPush], but leaves its transaction prepared.
@@ -47,23 +47,24 @@ public final class PushService {
     /// @param isAbandoned whether the client has disconnected; it would never learn the ID, so the push aborts
     public CompletableFuture<PushReport> prepareRows(
             PushRequest request, InputQueue body, BooleanSupplier isAbandoned) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, null, isAbandoned).start());
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, null, isAbandoned));
     }
 
     /// Like [#startPush], but adds the rows to a two-phase transaction. It fails if `target` is outdated.
     public CompletableFuture<PushReport> appendRows(PushRequest request, InputQueue body, TransactionStatus target) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, target, () -> false).start());
+        return runPush(request, () -> new TwoPhasePush(loader, request, body, target, () -> false));
     }
 
     public StreamLoadLabels getStreamLoadLabels() {
         return new StreamLoadLabels(loader);
     }
 
-    private CompletableFuture<PushReport> runPush(PushRequest request, Supplier<CompletableFuture<PushReport>> push) {
+    private CompletableFuture<PushReport> runPush(PushRequest request, Supplier<Push> createPush) {
         return Futures.callOnEventLoop(scheduler, () -> {
             metrics.recordStart();
-            return push.get().thenApply(report -> {
-                metrics.recordReport(report);
+            Push push = createPush.get();
+            return push.start().thenApply(report -> {
+                metrics.recordReport(report, push.pipeline.getWorkerTime());
                 logFailure(request, report);
                 return report;
             });

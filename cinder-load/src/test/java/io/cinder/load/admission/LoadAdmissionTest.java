@@ -7,6 +7,7 @@ import io.cinder.load.admission.FlowKey.SizeClass;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,7 @@ class LoadAdmissionTest {
         }
 
         private void writeChunk() {
+            startWrite(ticket);
             long delayNanos = getServerQueueTime().plus(CHUNK_TIME).toNanos();
             serverIdleNanos = scheduler.getNanoTime() + delayNanos;
             scheduler.schedule(Duration.ofNanos(delayNanos), () -> {
@@ -68,14 +70,14 @@ class LoadAdmissionTest {
     }
 
     @Test
-    void admitsOldestLoadOfShortQueueAndNewestOfLongOne() {
+    void admitsFromBothEndsOfShortQueueAndNewestOfLongOne() {
         List<Load> loads = startLoads(BURST, 500, 10);
 
         simulation.runFor(Duration.ofSeconds(5));
 
-        assertThat(loads.subList(0, 25)).allMatch(Load::isLoaded);
-        assertThat(loads.subList(40, 470)).noneMatch(Load::isLoaded);
-        assertThat(loads.subList(490, 500)).allMatch(Load::isLoaded);
+        assertThat(loads.subList(0, 15)).allMatch(Load::isLoaded);
+        assertThat(loads.subList(20, 460)).noneMatch(Load::isLoaded);
+        assertThat(loads.subList(470, 500)).allMatch(Load::isLoaded);
     }
 
     @Test
@@ -104,13 +106,42 @@ class LoadAdmissionTest {
     @Test
     void loadsIntoOtherTableWhileWritesOfOneNeverEnd() {
         for (int index = 0; index < 500; index++) {
-            admission.openTicket(BURST, _ -> {}).requestBytes(CHUNK_BYTES, () -> {});
+            LoadAdmission.Ticket ticket = admission.openTicket(BURST, _ -> {});
+            ticket.requestBytes(CHUNK_BYTES, () -> startWrite(ticket));
         }
         List<Load> loads = startLoads(new FlowKey("gateway", "retail", "returns", SizeClass.LARGE), 9, 10);
 
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(loads).allMatch(Load::isLoaded);
+    }
+
+    @Test
+    void grantsBacklogsOnlyWhatTheirWorkersTakeAndOtherLoadsAtOnce() {
+        var grantCount = new AtomicInteger();
+        for (int index = 0; index < 100; index++) {
+            admission
+                    .openTicket(new FlowKey("gateway", "retail", "table" + index % 5, SizeClass.LARGE), _ -> {})
+                    .requestBytes(CHUNK_BYTES, grantCount::incrementAndGet);
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        var live = new Load(admission, new FlowKey("gateway", "retail", "table0", SizeClass.SMALL), 1);
+
+        simulation.runFor(CHUNK_TIME.multipliedBy(2));
+
+        assertThat(grantCount).hasValue(2);
+        assertThat(live.isLoaded()).isTrue();
+    }
+
+    @Test
+    void treatsOnlyStandingQueueAsBacklog() {
+        List<Load> loads = startLoads(BURST, 3, 100);
+        simulation.runFor(CHUNK_TIME);
+        assertThat(loads).noneMatch(load -> load.ticket.isBacklog());
+
+        startLoads(BURST, 10, 100);
+        simulation.runFor(CHUNK_TIME);
+        assertThat(loads).allMatch(load -> load.ticket.isBacklog());
     }
 
     @Test
@@ -139,7 +170,7 @@ class LoadAdmissionTest {
     }
 
     private LoadAdmission createAdmission() {
-        return new LoadAdmission(scheduler, 24 * CHUNK_BYTES, CHUNK_BYTES, 1_000);
+        return new LoadAdmission(scheduler, 24 * CHUNK_BYTES, () -> 2, CHUNK_BYTES, 1_000);
     }
 
     private Duration getServerQueueTime() {
@@ -150,6 +181,11 @@ class LoadAdmissionTest {
         return IntStream.range(0, loadCount)
                 .mapToObj(_ -> new Load(admission, key, chunkCount))
                 .toList();
+    }
+
+    private static void startWrite(LoadAdmission.Ticket ticket) {
+        ticket.addGrantedBytes(-CHUNK_BYTES);
+        ticket.addBytes(CHUNK_BYTES);
     }
 
     private static long countLoaded(List<Load> loads) {
