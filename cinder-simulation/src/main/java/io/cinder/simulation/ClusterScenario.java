@@ -119,6 +119,7 @@ public final class ClusterScenario {
         waitUntilResolved(
                 Promise.BOUNDED, () -> faults.getMemberChanges().restoreMember().or(check::findOutstandingWork));
         waitUntilResolved(Promise.DURABLE_AND_VISIBLE, workload::readAllReplicas);
+        waitUntilResolved(Promise.DURABLE_AND_VISIBLE, workload::readAlteredTables);
         waitUntilResolved(Promise.CORRECTED, workload::findUnerasedRows);
     }
 

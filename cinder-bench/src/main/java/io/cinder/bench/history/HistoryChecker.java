@@ -46,6 +46,7 @@ public final class HistoryChecker {
                     PartitionRead _,
                     HistoryEvent.CorrectionStep _,
                     HistoryEvent.CorrectedRead _,
+                    HistoryEvent.CatalogRead _,
                     FailedRead _,
                     Fault _,
                     Stall _ -> {}
@@ -61,6 +62,8 @@ public final class HistoryChecker {
                 findings.recordCheck(Promise.OFFSETS, read.showsPrefixAtStoredOffset(), read::toString);
             case HistoryEvent.CorrectionStep step -> corrections.applyStep(step);
             case HistoryEvent.CorrectedRead read -> corrections.checkRead(read);
+            case HistoryEvent.CatalogRead read ->
+                findings.recordCheck(Promise.CORRECTED, read.ids().equals(read.expectedIds()), read::toString);
             case Fault fault when fault.progressExpected() -> checkProgress(fault);
             case Stall stall -> findings.recordCheck(Promise.NO_STALL, false, stall::description);
             case Fault _, FailedRead _ -> {}

@@ -2,6 +2,7 @@ package io.cinder.bench.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(HistoryEvent.PartitionRead.class),
     @JsonSubTypes.Type(HistoryEvent.CorrectionStep.class),
     @JsonSubTypes.Type(HistoryEvent.CorrectedRead.class),
+    @JsonSubTypes.Type(HistoryEvent.CatalogRead.class),
     @JsonSubTypes.Type(HistoryEvent.FailedRead.class),
     @JsonSubTypes.Type(HistoryEvent.Fault.class),
     @JsonSubTypes.Type(HistoryEvent.Stall.class)
@@ -132,6 +134,10 @@ public sealed interface HistoryEvent {
     ///
     /// @param isEarlier whether it requested `snapshot` with `FOR VERSION AS OF`
     record CorrectedRead(Interval interval, long snapshot, boolean isEarlier, Map<Long, Digest> batches)
+            implements HistoryEvent {}
+
+    /// A query of the client that alters, drops and recovers tables, after `lastStatement`.
+    record CatalogRead(Interval interval, String lastStatement, List<Long> expectedIds, List<Long> ids)
             implements HistoryEvent {}
 
     /// A query or a label read without an answer, which a fault may cause.

@@ -92,6 +92,7 @@ public record Verifier(
             if (removesRows) {
                 workloads.add(
                         new CorrectionWorkload(context, cluster.localCluster().map(LocalCluster::getImportDirectory)));
+                workloads.add(new CatalogWorkload(context));
             }
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));

@@ -12,6 +12,7 @@ import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.DeferredBegin;
@@ -21,10 +22,10 @@ import io.cinder.protocol.transaction.ReportOpenTransactions;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /// Begins a node's load transactions. It belongs to the event loop.
 public final class TransactionFactory {
@@ -66,19 +67,25 @@ public final class TransactionFactory {
 
     /// Makes one request to the coordinator if the cached metadata is current.
     public CompletableFuture<BeginOutcome> beginTransaction(TransactionRequest request) {
-        return callWithTable(request, table -> sendBegin(request, table));
+        return callWithTable(request, this::sendBegin);
     }
 
-    /// Runs `call` with the table that `request` names.
+    /// Runs `call` with the table that `request` names, and with a begin request for it.
     <T> CompletableFuture<T> callWithTable(
-            TransactionRequest request, Function<TableDescriptor, CompletableFuture<T>> call) {
-        Optional<TableDescriptor> cachedTable =
-                metadata.getCachedCatalog().findTable(request.databaseName(), request.tableName());
-        if (cachedTable.isEmpty()) {
-            return callAfterRefresh(request, call);
-        }
-        // The cached name may belong to a table that has been dropped and created again.
-        return call.apply(cachedTable.get())
+            TransactionRequest request, BiFunction<TableDescriptor, BeginTransaction, CompletableFuture<T>> call) {
+        Catalog cached = metadata.getCachedCatalog();
+        return cached.findTable(request.databaseName(), request.tableName())
+                .map(table -> callWithTable(request, cached, table, call))
+                .orElseGet(() -> callAfterRefresh(request, call));
+    }
+
+    /// By now, the name may belong to another table than in `catalog`.
+    private <T> CompletableFuture<T> callWithTable(
+            TransactionRequest request,
+            Catalog catalog,
+            TableDescriptor table,
+            BiFunction<TableDescriptor, BeginTransaction, CompletableFuture<T>> call) {
+        return call.apply(table, createBegin(request, table.id(), catalog.version()))
                 .exceptionallyCompose(failure -> CinderException.from(failure).getCode() == ErrorCode.TABLE_NOT_FOUND
                         ? callAfterRefresh(request, call)
                         : CompletableFuture.failedFuture(failure));
@@ -86,6 +93,10 @@ public final class TransactionFactory {
 
     /// Returns a begin request for a command that opens its transaction itself.
     public BeginTransaction createBegin(TransactionRequest request, TableId tableId) {
+        return createBegin(request, tableId, 0);
+    }
+
+    private BeginTransaction createBegin(TransactionRequest request, TableId tableId, long catalogVersion) {
         return new BeginTransaction(
                 context.node().incarnation(),
                 ++lastRequestNumber,
@@ -93,7 +104,9 @@ public final class TransactionFactory {
                 request.label(),
                 request.userName(),
                 request.timeout(),
-                request.source());
+                request.source(),
+                catalogVersion,
+                request.overwrite());
     }
 
     /// Reads the state of a label linearizably.
@@ -117,16 +130,16 @@ public final class TransactionFactory {
     }
 
     private <T> CompletableFuture<T> callAfterRefresh(
-            TransactionRequest request, Function<TableDescriptor, CompletableFuture<T>> call) {
+            TransactionRequest request, BiFunction<TableDescriptor, BeginTransaction, CompletableFuture<T>> call) {
         return refreshCatalog()
-                .thenCompose(catalog -> call.apply(catalog.getTable(request.databaseName(), request.tableName())));
+                .thenCompose(catalog -> callWithTable(
+                        request, catalog, catalog.getTable(request.databaseName(), request.tableName()), call));
     }
 
-    private CompletableFuture<BeginOutcome> sendBegin(TransactionRequest request, TableDescriptor table) {
-        BeginTransaction begin = createBegin(request, table.id());
+    private CompletableFuture<BeginOutcome> sendBegin(TableDescriptor table, BeginTransaction begin) {
 
         // Only a push is frequent and short enough to gain from a deferred begin.
-        CompletableFuture<ReserveTransaction.Response> call = request.source() == LoadSource.PUSH
+        CompletableFuture<ReserveTransaction.Response> call = begin.source() == LoadSource.PUSH
                 ? context.callCoordinator(new ReserveTransaction(begin))
                 : context.callCoordinator(begin).thenApply(outcome -> new ReserveTransaction.Response(outcome, false));
         return context.running().trackBegin(begin, call).thenCompose(response -> switch (response.outcome()) {
@@ -150,8 +163,17 @@ public final class TransactionFactory {
                     ? new DeferredBegin(
                             id, descriptor.databaseId(), descriptor.getSchema().version(), begin)
                     : null;
+            // An overwrite writes to no existing partition, so it asks the coordinator for each.
+            TableSnapshot target = begin.overwrite() == null
+                    ? table
+                    : new TableSnapshot(
+                            descriptor,
+                            table.logIndex(),
+                            table.layoutVersion(),
+                            Collections.emptyNavigableMap(),
+                            List.of());
             return new BeginOutcome.Started(
-                    new LoadTransaction(context, id, table, begin.label(), deferredBegin), started.otherAttempts());
+                    new LoadTransaction(context, id, target, begin.label(), deferredBegin), started.otherAttempts());
         });
     }
 }

@@ -158,7 +158,7 @@ public final class TwoPhaseTransactions {
             TransactionRequest request, Function<BeginTransaction, BeginTwoPhase> commandFactory) {
         return factory.callWithTable(
                 request,
-                table -> context.callCoordinator(commandFactory.apply(factory.createBegin(request, table.id())))
+                (table, begin) -> context.callCoordinator(commandFactory.apply(begin))
                         .thenApply(response -> {
                             TransactionStatus holder = response.status();
                             // The user may have no privilege on another table, so its transaction is not described.

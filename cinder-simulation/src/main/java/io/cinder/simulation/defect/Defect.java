@@ -20,6 +20,9 @@ public enum Defect {
     /// A `DELETE` also affects later loads whose transaction IDs were reserved before it.
     DELETE_RESERVED_IDS,
 
+    /// A load goes to the table that had its name when the node last read the catalog.
+    STALE_TABLE_NAME,
+
     /// The segment log acknowledges without a sync.
     NO_FSYNC;
 
@@ -67,6 +70,10 @@ public enum Defect {
                             ClassDesc stream = ClassDesc.of(LongStream.class.getName());
                             code.invokestatic(stream, "empty", MethodTypeDesc.of(stream), /* isInterface= */ true);
                         }));
+            case STALE_TABLE_NAME ->
+                Map.of(
+                        "io.cinder.coordinator.catalog.TableState",
+                        ClassPatch.replaceResult("isRenamedAfter", CodeBuilder::iconst_0));
             case NO_FSYNC ->
                 Map.of("io.cinder.storage.log.SegmentLog", ClassPatch.replaceCalls("sync", (code, _) -> code.pop()));
         };

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /// Pushes one payload as a gateway does: to any node, and again after a timeout without cancelling earlier attempts.
 final class RetryingPush {
     private static final Logger LOG = LoggerFactory.getLogger(RetryingPush.class);
-    private static final PushOptions OPTIONS =
+    static final PushOptions OPTIONS =
             PushOptions.parse(Map.of("timeout", "8", "columns", Payload.COLUMN_NAMES), InputDialect.NATIVE);
     private static final double TRUNCATION_PROBABILITY = 0.05;
     private static final double STALL_PROBABILITY = 0.02;

@@ -22,6 +22,7 @@ public final class Workload {
     static final String DATABASE = "retail";
 
     private static final int READER_COUNT = 2;
+    private static final int SEEDS_PER_CATALOG_CLIENT = 3;
     private static final int MAX_ROW_COUNT = 40;
     private static final int RECENT_PAYLOAD_COUNT = 20;
     private static final double REPEAT_PROBABILITY = 0.15;
@@ -41,6 +42,7 @@ public final class Workload {
     private final Optional<SimulatedTopic> topic;
     private Optional<RoutineLoadClient> routineLoad = Optional.empty();
     private Optional<CorrectionClient> corrections = Optional.empty();
+    private Optional<CatalogClient> catalogChanges = Optional.empty();
     private int stopCount;
     private int runningOperationCount;
     private int labelCount;
@@ -62,6 +64,9 @@ public final class Workload {
         simulation.await(administrator.createDatabase());
         if (random.nextInt(3) == 0) {
             corrections = Optional.of(createCorrectionClient());
+        }
+        if (simulation.getSeed() % SEEDS_PER_CATALOG_CLIENT == 0) {
+            catalogChanges = Optional.of(new CatalogClient(cluster, administrator));
         }
         if (topic.isPresent()) {
             var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
@@ -85,6 +90,7 @@ public final class Workload {
             repeatOperation(800, this::loadInTwoPhases);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
+        catalogChanges.ifPresent(client -> repeatOperation(600, client::runRandomStep));
         corrections.ifPresent(client -> {
             repeatOperation(600, client::runRandomStep);
             repeatOperation(600, client::readRandomSnapshot);
@@ -112,6 +118,7 @@ public final class Workload {
     /// Continues with what a recovery of the coordinators kept. Gateways then repeat payloads that it may have lost.
     public void adoptRecoveredState() {
         administrator.adoptRecoveredState();
+        catalogChanges = catalogChanges.map(_ -> new CatalogClient(cluster, administrator));
         corrections = corrections.map(_ -> createCorrectionClient());
         TableModel kept = administrator.getTables().getFirst().model();
         sentPayloads.removeIf(sent -> !sent.table().getName().equals(kept.getName()));
@@ -128,6 +135,10 @@ public final class Workload {
 
     public Optional<String> findUnerasedRows() {
         return corrections.flatMap(CorrectionClient::findUnerasedRows);
+    }
+
+    public Optional<String> readAlteredTables() {
+        return catalogChanges.flatMap(CatalogClient::readAllReplicas);
     }
 
     public int getRunningOperationCount() {

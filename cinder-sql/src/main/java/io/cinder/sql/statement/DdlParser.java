@@ -40,6 +40,11 @@ public final class DdlParser {
                     tokens.parseQualifiedName(), parsePartitionNames(tokens), tokens.accept("FORCE")));
         }
 
+        if (tokens.accept("RENAME TABLE")) {
+            QualifiedName table = tokens.parseQualifiedName();
+            tokens.expect("TO");
+            return Optional.of(parseRename(tokens, table, /* swaps= */ false));
+        }
         return tokens.accept("ALTER TABLE") ? parseAlterTable(tokens) : Optional.empty();
     }
 
@@ -67,6 +72,13 @@ public final class DdlParser {
             return Optional.of(new DdlStatement.SetProperties(table, tokens.parseProperties()));
         }
 
+        tokens.refuse("only tables can be renamed", "RENAME COLUMN", "RENAME PARTITION", "RENAME ROLLUP");
+        if (tokens.accept("RENAME TO", "RENAME AS", "RENAME")) {
+            return Optional.of(parseRename(tokens, table, /* swaps= */ false));
+        }
+        if (tokens.accept("SWAP WITH")) {
+            return Optional.of(parseRename(tokens, table, /* swaps= */ true));
+        }
         if (Stream.of("ADD COLUMN", "DROP COLUMN", "MODIFY COLUMN").anyMatch(tokens::isAt)) {
             return Optional.of(new DdlStatement.AlterColumns(
                     table,
@@ -80,6 +92,12 @@ public final class DdlParser {
         boolean ifExists = tokens.accept("IF EXISTS");
         return Optional.of(
                 new DdlStatement.DropPartition(table, tokens.parseIdentifier(), ifExists, tokens.accept("FORCE")));
+    }
+
+    private static DdlStatement parseRename(TokenCursor tokens, QualifiedName table, boolean swaps) {
+        QualifiedName newName = tokens.parseQualifiedName();
+        checkObjectName("table", newName.name());
+        return new DdlStatement.RenameTable(table, newName, swaps);
     }
 
     private static List<DdlStatement.ColumnChange> parseColumnChanges(TokenCursor tokens) {

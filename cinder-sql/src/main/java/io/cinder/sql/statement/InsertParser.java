@@ -13,7 +13,7 @@ public final class InsertParser {
     private InsertParser() {}
 
     public static Optional<InsertStatement> parseStatement(TokenCursor tokens) {
-        tokens.refuse("use INSERT INTO", "INSERT IGNORE", "INSERT OVERWRITE");
+        tokens.refuse("use INSERT INTO", "INSERT IGNORE");
         boolean overwrites = tokens.accept("INSERT OVERWRITE TABLE", "INSERT OVERWRITE");
         if (!overwrites && !tokens.accept("INSERT INTO", "INSERT")) {
             return Optional.empty();

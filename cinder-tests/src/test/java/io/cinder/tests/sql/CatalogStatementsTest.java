@@ -54,6 +54,48 @@ class CatalogStatementsTest {
     }
 
     @Test
+    void overwritesPartitionsAndKeepsTheirEarlierSnapshot() {
+        long version = cluster.sendRequest(0, RawRequest.ofSql(database, "SELECT * FROM sales"))
+                .parseJson()
+                .path("snapshot")
+                .asLong();
+
+        executeAll("INSERT OVERWRITE TABLE sales PARTITION (*) SELECT id + 10, sold_on, note FROM sales WHERE id = 1");
+        assertThat(readIds("sales")).containsExactly("2", "11");
+        assertThat(executeSql("INSERT OVERWRITE sales PARTITION (p20200101) VALUES (3, '2020-01-09', 'c')"))
+                .contains("does not list");
+        String overwrite = "INSERT OVERWRITE sales WITH LABEL again (id) VALUES (4)";
+        executeAll(overwrite, "INSERT INTO sales (id) VALUES (5)", overwrite);
+        assertThat(readIds("sales")).containsExactly("4", "5");
+        executeAll("INSERT OVERWRITE sales SELECT * FROM sales WHERE id < 0");
+        assertThat(readIds("sales")).isEmpty();
+
+        executeAll("INSERT OVERWRITE sales SELECT * FROM sales FOR VERSION AS OF " + version);
+        assertThat(readIds("sales")).containsExactly("1", "2");
+    }
+
+    @Test
+    void routesLoadsOfEveryNodeByTheNamesAfterSwap() {
+        executeAll("CREATE TABLE other LIKE sales");
+        for (int nodeIndex = 0; nodeIndex < 4; nodeIndex++) {
+            executeAll("ALTER TABLE sales SWAP WITH other");
+            cluster.sendRequest(
+                            nodeIndex,
+                            RawRequest.ofPush(
+                                    database,
+                                    "sales",
+                                    "push-" + nodeIndex,
+                                    UTF_8.encode("1" + nodeIndex + ",2020-01-01,c\n")))
+                    .requireSuccess("The push");
+        }
+        executeAll("ALTER TABLE other RENAME archive");
+
+        assertThat(readIds("sales")).containsExactly("1", "2", "11", "13");
+        assertThat(readIds("archive")).containsExactly("10", "12");
+        assertThat(executeSql("RENAME TABLE archive TO sales")).contains("ALREADY_EXISTS");
+    }
+
+    @Test
     void createsTableWithAllRowsOfQueryOrNotAtAll() {
         executeAll(
                 "CREATE TABLE totals (id, total) DUPLICATE KEY (total, id) DISTRIBUTED BY RANDOM BUCKETS 1 AS SELECT id, COUNT(*) FROM sales GROUP BY 1",
@@ -72,6 +114,8 @@ class CatalogStatementsTest {
         assertThat(executeSql("CREATE TABLE failed AS SELECT id * 9223372036854775807 FROM sales"))
                 .contains("NUMERIC_OVERFLOW");
         assertThat(cluster.queryRows(database, "SHOW TABLES")).containsExactly("mixed", "sales", "totals");
+        executeAll("INSERT OVERWRITE totals SELECT * FROM totals WHERE FALSE", "INSERT INTO totals VALUES (3, 3)");
+        assertThat(readIds("totals")).containsExactly("3");
     }
 
     @Test
@@ -123,6 +167,9 @@ class CatalogStatementsTest {
                             "RECOVER TABLE sales AS mine",
                             "RECOVER DATABASE " + database,
                             "CREATE TABLE other AS SELECT 1",
+                            "INSERT OVERWRITE sales (id) VALUES (1)",
+                            "ALTER TABLE mine SWAP WITH sales",
+                            "ALTER TABLE sales RENAME mine",
                             "ALTER TABLE sales MODIFY COLUMN note STRING"))
                     .map(executeAsUser)
                     .allMatch(body -> body.contains("ACCESS_DENIED"));

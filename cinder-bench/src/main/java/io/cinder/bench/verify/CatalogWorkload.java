@@ -1,0 +1,107 @@
+package io.cinder.bench.verify;
+
+import com.google.common.collect.Streams;
+import io.cinder.bench.history.HistoryEvent;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.TaskGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/// One client that repeats a script of copies, overwrites, swaps, drops and recoveries, each time with new tables, and
+/// reads the result of each step.
+record CatalogWorkload(VerifyContext context) implements Workload {
+    private static final int MAX_IDLE_MILLIS = 300;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /// `#` stands for a prefix that is unique to the run of the script.
+    ///
+    /// @param isRepeatable whether a retry, or a late copy of the statement, has no further effect
+    /// @param table null if nothing is read afterwards
+    private record Step(
+            String sql, boolean isRepeatable, @Nullable String table, List<Long> expectedIds) {}
+
+    private static final List<Step> SCRIPT = List.of(
+            new Step(
+                    "CREATE TABLE IF NOT EXISTS #a (id BIGINT, note VARCHAR(1)) DISTRIBUTED BY HASH(id) BUCKETS 2",
+                    true,
+                    "#a",
+                    List.of()),
+            new Step("INSERT INTO #a WITH LABEL #1 (id) VALUES (1), (2)", true, "#a", List.of(1L, 2L)),
+            new Step(
+                    "CREATE TABLE IF NOT EXISTS #b DISTRIBUTED BY RANDOM BUCKETS 1 AS SELECT id + 2 AS id FROM #a",
+                    true,
+                    "#b",
+                    List.of(3L, 4L)),
+            new Step("ALTER TABLE #a MODIFY COLUMN note VARCHAR(4)", true, "#a", List.of(1L, 2L)),
+            new Step("INSERT OVERWRITE #a WITH LABEL #2 VALUES (5, 'wide'), (6, 'wide')", true, "#a", List.of(5L, 6L)),
+            new Step("ALTER TABLE #a SWAP WITH #b", false, "#a", List.of(3L, 4L)),
+            new Step("INSERT INTO #b WITH LABEL #3 (id) VALUES (7)", true, "#b", List.of(5L, 6L, 7L)),
+            new Step("DROP TABLE IF EXISTS #b", true, null, List.of()),
+            new Step("RECOVER TABLE #b AS #c", false, "#c", List.of(5L, 6L, 7L)),
+            new Step("INSERT INTO #c WITH LABEL #1 (id) VALUES (1), (2)", true, "#c", List.of(5L, 6L, 7L)),
+            new Step("TRUNCATE TABLE #c", false, "#c", List.of()),
+            new Step("ALTER TABLE #c RENAME #d", false, "#d", List.of()),
+            new Step("RECOVER PARTITION pdefault FROM #d", false, "#d", List.of(5L, 6L, 7L)),
+            new Step("DROP TABLE IF EXISTS #a FORCE", true, null, List.of()),
+            new Step("DROP TABLE IF EXISTS #d FORCE", true, null, List.of()));
+
+    @Override
+    public void startClients(TaskGroup clients, SplittableRandom random) {
+        clients.startTask(() -> {
+            for (int runNumber = 0; context.isRunning(); runNumber++) {
+                runScript("altered_%d_".formatted(runNumber), random);
+            }
+        });
+    }
+
+    private void runScript(String prefix, RandomGenerator random) {
+        for (Step step : SCRIPT) {
+            String sql = step.sql().replace("#", prefix);
+            if (!executeStatement(sql, step.isRepeatable(), random)) {
+                return;
+            }
+            if (step.table() != null) {
+                readTable(step.table().replace("#", prefix), sql, step.expectedIds(), random);
+            }
+        }
+    }
+
+    /// Returns false if the statement is refused, or its outcome stays unknown.
+    private boolean executeStatement(String sql, boolean isRepeatable, RandomGenerator random) {
+        RawResponse response;
+        long startNanos = System.nanoTime();
+        do {
+            context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
+            response = sendRequest(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
+        } while (response.allowsRetry() && isRepeatable && context.isRunning());
+        if (!response.hasSucceeded() && !response.allowsRetry()) {
+            String description = sql + " failed: " + response.body();
+            context.recordEvent(startNanos, interval -> new HistoryEvent.Stall(interval, description));
+        }
+        return response.hasSucceeded();
+    }
+
+    private void readTable(String table, String lastStatement, List<Long> expectedIds, RandomGenerator random) {
+        long startNanos = System.nanoTime();
+        RawResponse response = sendRequest(
+                RawRequest.ofSql(VerifyBatch.DATABASE, "SELECT id FROM %s ORDER BY id".formatted(table))
+                        .withReplica(random.nextInt(ReadWorkload.REPLICA_COUNT)),
+                random);
+        if (response.hasSucceeded()) {
+            List<Long> ids = Streams.stream(response.parseJson().path("rows"))
+                    .map(row -> row.get(0).asLong())
+                    .toList();
+            context.recordEvent(
+                    startNanos, interval -> new HistoryEvent.CatalogRead(interval, lastStatement, expectedIds, ids));
+        }
+    }
+
+    private RawResponse sendRequest(RawRequest request, RandomGenerator random) {
+        List<NodeEndpoint> nodes = context.getClientNodes();
+        return nodes.get(random.nextInt(nodes.size())).httpClient().sendRequest(request, TIMEOUT);
+    }
+}
