@@ -36,7 +36,7 @@ final class NumberConverter implements FastConverter {
     public int convertFields(FieldBlock block) {
         if (kernel != null && scale <= NumberKernel.MAX_SCALE) {
             int startRow = hasOnlyShortNumbers
-                    ? kernel.parseShortNumbers(block, vector.getValues(), scale, separator, maxMagnitude)
+                    ? kernel.parseShortNumbers(block, vector.getValues(), nullRule, scale, separator, maxMagnitude)
                     : 0;
             hasOnlyShortNumbers = startRow == block.rowCount();
             return kernel.parseNumbers(block, startRow, vector.getValues(), nullRule, scale, separator, maxMagnitude);

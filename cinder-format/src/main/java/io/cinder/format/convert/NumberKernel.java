@@ -36,18 +36,15 @@ final class NumberKernel {
         highWords = fields.secondWords;
     }
 
-    /// Converts the leading steps whose numbers are all valid, unsigned and of up to 8 bytes, with half the operations
-    /// of [#parseNumbers]. Returns the number of their rows.
-    int parseShortNumbers(FieldBlock block, long[] values, int scale, byte separator, long maxMagnitude) {
+    /// Converts the leading steps whose numbers are all NULL, or valid, unsigned and of up to 8 bytes, with half the
+    /// operations of [#parseNumbers]. Returns the number of their rows.
+    int parseShortNumbers(
+            FieldBlock block, long[] values, NullRule nullRule, int scale, byte separator, long maxMagnitude) {
         for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
             int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
             fields.gatherTrailingWords(block, firstRow, count);
-            // The unused lanes of the last vector must be valid too.
-            for (int row = count; row % LANE_COUNT != 0; row++) {
-                lengths[row] = lengths[0];
-                fields.words[row] = fields.words[0];
-            }
-            if (!parseShortWords(count, scale, separator, maxMagnitude, values, block.firstRow() + firstRow)) {
+            if (!parseShortWords(count, scale, separator, maxMagnitude, values, block.firstRow() + firstRow)
+                    && fields.deferFailures(block, firstRow, count, nullRule, 0) > 0) {
                 return firstRow;
             }
         }
@@ -80,6 +77,7 @@ final class NumberKernel {
         return deferredCount;
     }
 
+    /// Marks the other fields as failures. Returns false if there are any, which an unused lane can cause too.
     private boolean parseShortWords(
             int count, int scale, byte separator, long maxMagnitude, long[] values, int firstValue) {
         long integerBytes = maskIntegerBytes(scale);
@@ -89,6 +87,7 @@ final class NumberKernel {
         long bias = (0x76 * Words.LOW_BITS) | (separatorByte & ~Words.HIGH_BITS);
         long minLength = getMinLength(scale);
         long[] words = fields.words;
+        long[] failures = fields.failures;
         LongVector errors = LongVector.zero(SPECIES);
         for (int row = 0; row < count; row += LANE_COUNT) {
             LongVector length = LongVector.fromArray(SPECIES, lengths, row);
@@ -110,14 +109,16 @@ final class NumberKernel {
                     .mul((10_000L << 32) + 1)
                     .lanewise(VectorOperators.LSHR, 32);
             value.intoArray(values, firstValue + row);
-            errors = text.add(bias)
+            LongVector failure = text.add(bias)
                     .or(text)
                     .or(unusedBits)
                     .or(length.sub(minLength))
                     .or(LongVector.broadcast(SPECIES, maxMagnitude).sub(value).and(Long.MIN_VALUE))
-                    .or(errors);
+                    .and(Words.HIGH_BITS);
+            failure.intoArray(failures, row);
+            errors = failure.or(errors);
         }
-        return (VectorClasses.LONGS.cast(errors).reduceLanes(VectorOperators.OR) & Words.HIGH_BITS) == 0;
+        return VectorClasses.LONGS.cast(errors).reduceLanes(VectorOperators.OR) == 0;
     }
 
     /// Marks the separator and the bytes before it, in the last word of a number.
