@@ -43,6 +43,8 @@ final class PrepareRound {
 
     private long startNanos;
     private Cancellable resendTimer = () -> {};
+    private Cancellable latenessTimer = () -> {};
+    private int pendingDestinationCount;
     private String lastError = "none";
 
     PrepareRound(TransactionContext context, TransactionId transactionId, List<TabletWrite> writes, Duration timeout) {
@@ -262,6 +264,9 @@ final class PrepareRound {
         destination.runningCallCount--;
         if (result.isDone() && destination.runningCallCount == 0) {
             context.postQuorumBudget().removeRequest(destination);
+            if (--pendingDestinationCount == 0) {
+                latenessTimer.cancel();
+            }
         }
     }
 
@@ -291,7 +296,9 @@ final class PrepareRound {
             return false;
         }
         releaseResources();
-        scheduleLatenessCheck();
+        if (pendingDestinationCount > 0) {
+            scheduleLatenessCheck();
+        }
         List<Acknowledgement> acknowledgements = new ArrayList<>();
         for (PrepareDestination destination : destinations.values()) {
             if (!destination.acknowledgedIndexes.isEmpty()) {
@@ -304,7 +311,7 @@ final class PrepareRound {
 
     /// No load waits for the remaining replicas, but later loads can choose tablets that will need no repair.
     private void scheduleLatenessCheck() {
-        scheduler.schedule(LATENESS_TOLERANCE.plusNanos(scheduler.getNanoTime() - startNanos), () -> {
+        latenessTimer = scheduler.schedule(LATENESS_TOLERANCE.plusNanos(scheduler.getNanoTime() - startNanos), () -> {
             for (PrepareDestination destination : destinations.values()) {
                 if (destination.runningCallCount > 0) {
                     context.node().peerHealth().suspectNode(destination.nodeId);
@@ -319,6 +326,7 @@ final class PrepareRound {
             destination.releaseSegments();
             if (destination.runningCallCount > 0) {
                 context.postQuorumBudget().addRequest(destination);
+                pendingDestinationCount++;
             }
         }
     }
