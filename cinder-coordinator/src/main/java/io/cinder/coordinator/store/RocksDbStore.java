@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     private final Map<Keyspace, NavigableMap<byte[], Mutation>> writeBuffers =
             Maps.toMap(EnumSet.allOf(Keyspace.class), _ -> new TreeMap<>(Arrays::compareUnsigned));
 
+    /// The last key that the database lacked, until its next write. A commit looks up its new label twice.
+    private final Map<Keyspace, byte[]> lastAbsentKeys = new EnumMap<>(Keyspace.class);
+
     private @Nullable RocksDB database;
     private Consumer<CinderException> readFailureListener = _ -> {};
     private boolean closed;
@@ -74,8 +78,15 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
         if (buffered != null) {
             return buffered.value();
         }
+        if (database == null || Arrays.equals(key, lastAbsentKeys.get(keyspace))) {
+            return null;
+        }
         try {
-            return database == null ? null : database.get(getColumnFamily(keyspace), key);
+            byte[] value = database.get(getColumnFamily(keyspace), key);
+            if (value == null) {
+                lastAbsentKeys.put(keyspace, key);
+            }
+            return value;
         } catch (RocksDBException failure) {
             throw reportReadFailure("read", failure);
         }
@@ -234,6 +245,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             }
             requireNonNull(database).write(writeOptions, batch);
             buffer.clear();
+            lastAbsentKeys.remove(keyspace);
         } catch (RocksDBException failure) {
             throw translateFailure("write", WORKING_DIRECTORY, failure);
         }
@@ -257,6 +269,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             database = null;
         }
         columnFamilies.clear();
+        lastAbsentKeys.clear();
         writeBuffers.values().forEach(Map::clear);
     }
 

@@ -46,6 +46,21 @@ class RocksDbStoreTest {
     }
 
     @Test
+    void findsKeyThatWasAbsentBeforeWriteOrRestore() {
+        byte[] key = {1};
+        assertThat(store.getValue(Keyspace.LABELS, key)).isNull();
+        putKeys(Keyspace.LABELS, 1);
+        store.createCheckpoint("checkpoint");
+        assertThat(store.getValue(Keyspace.LABELS, key)).isEqualTo(VALUE);
+
+        store.restoreCheckpoint(null);
+        assertThat(store.getValue(Keyspace.LABELS, key)).isNull();
+        store.restoreCheckpoint("checkpoint");
+        assertThat(store.getValue(Keyspace.STATE, key)).isNull();
+        assertThat(store.getValue(Keyspace.LABELS, key)).isEqualTo(VALUE);
+    }
+
+    @Test
     void scansOneKeyspaceInUnsignedOrderWithinBounds() {
         putKeys(Keyspace.HISTORY, 200, 1, 5, 7, 250);
         putKeys(Keyspace.STATE, 6);
