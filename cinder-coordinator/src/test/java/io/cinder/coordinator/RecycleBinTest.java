@@ -199,6 +199,19 @@ class RecycleBinTest {
     }
 
     @Test
+    void rebuildsReplicasOfRecycledTable() {
+        cluster.commitLoad(table, "batch", 0);
+        dropTable("sales", false);
+        var spare = new ScriptedNode(cluster, "spare");
+
+        cluster.nodes.getLast().silent = true;
+        cluster.advanceSeconds(25);
+
+        assertThat(spare.readAssignments().assignments()).hasSize(2);
+        assertThat(cluster.nodes.getLast().readAssignments().assignments()).isEmpty();
+    }
+
+    @Test
     void recyclesNothingAtFeatureLevelOne() {
         var upgrading = new CoordinatorFixture(3, CoordinatorFixture.CONFIG, FeatureLevel.LEVEL_1);
         upgrading.commitLoad(upgrading.createTable("sales", 1), "batch", 0);

@@ -1,6 +1,8 @@
 package io.cinder.coordinator.balance;
 
+import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.node.NodeRecord;
@@ -32,7 +34,7 @@ public record MembershipCommands(NodeRegistry nodes, CatalogState catalog, Table
         long remainingCount = nodes.getNodes().stream()
                 .filter(node -> node.isActive() && !leavingNodes.contains(node))
                 .count();
-        for (TableDescriptor table : catalog.getCatalog().tables()) {
+        for (TableDescriptor table : Lists.transform(catalog.listRetainedTables(), TableState::getDescriptor)) {
             if (table.definition().replicaCount() > remainingCount) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,

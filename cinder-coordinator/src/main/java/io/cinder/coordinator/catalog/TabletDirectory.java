@@ -77,10 +77,10 @@ public final class TabletDirectory {
         return Collections.unmodifiableSet(tabletsByNode.get(nodeId));
     }
 
-    /// Returns the tablets of current partitions in whose majority the node counts.
+    /// Returns the tablets of current and recycled partitions in whose majority the node counts.
     public Stream<TabletState> streamCurrentTablets(NodeId nodeId) {
         return tabletsByNode.get(nodeId).stream()
-                .filter(tablet -> !tablet.getPartition().isDropped()
+                .filter(tablet -> tablet.getPartition().isRetained()
                         && tablet.getPlacement().getCurrentNodeIds().contains(nodeId));
     }
 

@@ -163,6 +163,6 @@ public final class MovePlan implements LeaderTask {
     }
 
     private static boolean canStartMove(TabletState tablet) {
-        return !tablet.getPartition().isDropped() && tablet.getPlacement().incoming() == null;
+        return tablet.getPartition().isRetained() && tablet.getPlacement().incoming() == null;
     }
 }

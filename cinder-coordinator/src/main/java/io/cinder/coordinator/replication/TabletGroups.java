@@ -16,7 +16,7 @@ public record TabletGroups(MovePlan plan) {
     /// Returns the group of which `newest` is the last tablet, from there backwards, or nothing if it is not the last.
     public List<TabletState> listGroup(TabletState newest) {
         if (newest.getPartition().isDropped()) {
-            return List.of();
+            return newest.getPartition().isRetained() ? List.of(newest) : List.of();
         }
         List<NodeId> nodeIds = plan.getNodeIds(newest);
         Predicate<TabletState> isMember = tablet -> nodeIds.containsAll(plan.getNodeIds(tablet));

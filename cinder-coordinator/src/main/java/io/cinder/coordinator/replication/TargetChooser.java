@@ -59,7 +59,7 @@ final class TargetChooser {
         List<NodeRecord> candidates = listCandidates(group.getFirst(), source.getId());
         List<TabletState> waiting = new ArrayList<>();
         for (TabletState tablet : group) {
-            if (tablet.getPartition().isDropped() || !plan.getNodeIds(tablet).contains(source.getId())) {
+            if (!tablet.getPartition().isRetained() || !plan.getNodeIds(tablet).contains(source.getId())) {
                 continue;
             }
             if (!plan.canMove(tablet) || !nodeIds.containsAll(plan.getNodeIds(tablet))) {
