@@ -39,14 +39,16 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private final Scheduler scheduler;
     private final int processorCount;
-    private final BulkPacer bulkPacer;
+    private final WorkPacer bulkPacer;
+    private final WorkPacer backlogPacer;
     private final Map<WorkClass, ThreadPoolExecutor> pools = new ConcurrentHashMap<>();
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
         checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
         this.scheduler = scheduler;
         this.processorCount = processorCount;
-        this.bulkPacer = new BulkPacer(Ticker.systemTicker(), processorCount);
+        this.bulkPacer = new WorkPacer(Ticker.systemTicker(), processorCount, PacingPolicy.BULK);
+        this.backlogPacer = new WorkPacer(Ticker.systemTicker(), processorCount, PacingPolicy.BACKLOG);
         for (WorkClass workClass : WorkClass.values()) {
             pools.put(workClass, createPool(workClass));
         }
@@ -56,11 +58,15 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
         if (workClass == WorkClass.LOAD || workClass == WorkClass.QUERY) {
             bulkPacer.recordClientTask();
+            backlogPacer.recordClientTask();
         }
         CompletableFuture<T> result = new CompletableFuture<>();
         requireNonNull(pools.get(workClass)).execute(() -> {
             try {
                 T value = task.call();
+                if (workClass == WorkClass.BACKLOG) {
+                    paceStep(backlogPacer);
+                }
                 scheduler.execute(() -> result.complete(value));
             } catch (Exception failure) {
                 scheduler.execute(() -> result.completeExceptionally(failure));
@@ -85,12 +91,17 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     @Override
     public void paceBulkTask() {
-        Uninterruptibles.sleepUninterruptibly(bulkPacer.recordStep(ThreadTimes.measureStep()));
+        paceStep(bulkPacer);
     }
 
     @Override
     public int getPacedBulkParallelism() {
         return bulkPacer.getUsefulTaskCount();
+    }
+
+    @Override
+    public int getPacedBacklogParallelism() {
+        return backlogPacer.getUsefulTaskCount();
     }
 
     @Override
@@ -128,6 +139,10 @@ public final class PooledWorkers implements Workers, AutoCloseable {
                 (task, _) -> forwardTask(workClass, task));
         pool.allowCoreThreadTimeOut(true);
         return pool;
+    }
+
+    private static void paceStep(WorkPacer pacer) {
+        Uninterruptibles.sleepUninterruptibly(pacer.recordStep(ThreadTimes.measureStep()));
     }
 
     private static ThreadFactory createThreadFactory(WorkClass workClass) {

@@ -6,18 +6,11 @@ import com.google.common.base.Ticker;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class BulkPacerTest {
+class WorkPacerTest {
     private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
 
     private long nowNanos;
-    private final BulkPacer pacer = new BulkPacer(
-            new Ticker() {
-                @Override
-                public long read() {
-                    return nowNanos;
-                }
-            },
-            8);
+    private WorkPacer pacer = createPacer(PacingPolicy.BULK);
 
     @Test
     void neverPausesWithoutClients() {
@@ -30,6 +23,33 @@ class BulkPacerTest {
         assertThat(measureProcessorUse(true, STEP_NANOS)).isBetween(0.1, 0.12);
         assertThat(pacer.getUsefulTaskCount()).isEqualTo(1);
         assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
+    }
+
+    @Test
+    void pacesBacklogOnlyUnderHeavyContention() {
+        pacer = createPacer(PacingPolicy.BACKLOG);
+
+        assertThat(measureProcessorUse(true, STEP_NANOS)).isBetween(0.47, 0.5);
+        assertThat(measureProcessorUse(true, 3 * STEP_NANOS)).isBetween(0.1, 0.12);
+        assertThat(pacer.getUsefulTaskCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsLimitOfBacklogNearItsUse() {
+        pacer = createPacer(PacingPolicy.BACKLOG);
+
+        assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
+        assertThat(pacer.getUsefulTaskCount()).isEqualTo(4);
+    }
+
+    private WorkPacer createPacer(PacingPolicy policy) {
+        var clock = new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos;
+            }
+        };
+        return new WorkPacer(clock, 8, policy);
     }
 
     /// Returns the mean number of processors that one thread uses in a minute.

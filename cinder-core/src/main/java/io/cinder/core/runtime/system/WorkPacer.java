@@ -3,27 +3,23 @@ package io.cinder.core.runtime.system;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 
-/// Limits the CPU time of bulk work while it competes with clients' requests for processors. Thread-safe.
+/// Limits the CPU time of one class of work while it competes with clients' requests for processors. Thread-safe.
 ///
 /// A low priority is not enough: without idle processors, each of a request's many wakeups waits for a preemption.
-/// The signal is the bulk threads' own time in the run queue, which also reflects CPU quotas and other processes.
-final class BulkPacer {
+/// The signal is its threads' own time in the run queue, which also reflects CPU quotas and other processes.
+final class WorkPacer {
     /// This loads CSV at about twice the pace of 3 TB in 30 minutes on 240 nodes.
     private static final double MIN_PROCESSOR_COUNT = 0.1;
 
     /// A step that also loads classes takes a hundred times as long as others.
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /// The time in the run queue per CPU time, above which the limit falls.
-    private static final double MAX_WAIT_RATIO = 0.15;
-
-    private static final double DECREASE_FACTOR = 0.6;
-    private static final double INCREASE_FACTOR = 1.25;
     private static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Ticker clock;
     private final int processorCount;
+    private final PacingPolicy policy;
     private volatile long clientTaskNanos;
     private double allowedProcessorCount;
 
@@ -33,9 +29,10 @@ final class BulkPacer {
     private long intervalStartNanos;
     private ThreadTimes intervalTimes = ThreadTimes.ZERO;
 
-    BulkPacer(Ticker clock, int processorCount) {
+    WorkPacer(Ticker clock, int processorCount, PacingPolicy policy) {
         this.clock = clock;
         this.processorCount = processorCount;
+        this.policy = policy;
         resumeNanos = clock.read() - IDLE_TIMEOUT_NANOS;
         clientTaskNanos = resumeNanos;
         intervalStartNanos = resumeNanos;
@@ -74,13 +71,14 @@ final class BulkPacer {
     }
 
     private void adjustLimit(long nowNanos) {
-        double factor = intervalTimes.waitNanos() > MAX_WAIT_RATIO * intervalTimes.cpuNanos()
-                ? DECREASE_FACTOR
-                : INCREASE_FACTOR;
+        double cpuNanos = Math.max(1, intervalTimes.cpuNanos());
+        double limit = policy.computeLimit(
+                allowedProcessorCount,
+                cpuNanos / (nowNanos - intervalStartNanos),
+                intervalTimes.waitNanos() / cpuNanos);
         // The limit of an earlier load says nothing about the present traffic.
-        allowedProcessorCount = isIdleSince(resumeNanos)
-                ? MIN_PROCESSOR_COUNT
-                : Math.clamp(allowedProcessorCount * factor, MIN_PROCESSOR_COUNT, processorCount);
+        allowedProcessorCount =
+                isIdleSince(resumeNanos) ? policy.initialLimit : Math.clamp(limit, MIN_PROCESSOR_COUNT, processorCount);
         intervalStartNanos = nowNanos;
         intervalTimes = ThreadTimes.ZERO;
     }
