@@ -18,6 +18,7 @@ import io.cinder.coordinator.ddl.PurgeCommands;
 import io.cinder.coordinator.ddl.RecycleBinCommands;
 import io.cinder.coordinator.ddl.RemovalCommands;
 import io.cinder.coordinator.ddl.SchemaChanges;
+import io.cinder.coordinator.ddl.ViewCommands;
 import io.cinder.coordinator.fileload.FileLoadCommands;
 import io.cinder.coordinator.fileload.FileLoadJobs;
 import io.cinder.coordinator.label.LabelTable;
@@ -116,6 +117,7 @@ record ClusterState(
         recycleBinCommands.registerHandlers(handlers);
         new AuditLog(store).registerHandlers(handlers);
         new CatalogCommands(catalog, recycleBin, allocator, conflicts).registerHandlers(handlers);
+        new ViewCommands(catalog).registerHandlers(handlers);
         var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites);
         transactionCommands.registerHandlers(handlers);
         new DeferredBeginCommands(store, nodes, catalog, transactions).registerHandlers(handlers, committer, history);

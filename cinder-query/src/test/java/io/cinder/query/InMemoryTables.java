@@ -7,7 +7,9 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.ViewDefinition;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -23,6 +25,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.metadata.ViewDescriptor;
 import io.cinder.protocol.transport.Address;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.DdlStatement;
@@ -52,6 +55,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Tables in the database `db`, stored as real segments in memory. Every node has the same copy.
 final class InMemoryTables implements MetadataClient, ReplicaReader {
@@ -59,6 +63,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
 
     private final List<NodeDescriptor> nodes;
     private final Map<String, TableSnapshot> tables = new TreeMap<>();
+    private final Map<String, ViewDescriptor> views = new HashMap<>();
     private final Map<TabletId, List<Segment>> segments = new TreeMap<>();
     private final AtomicInteger openSnapshotCount = new AtomicInteger();
     private Catalog cachedCatalog = Catalog.EMPTY;
@@ -91,6 +96,16 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     }
 
     /// Makes later loads write all buckets to one tablet, as finalizing an upgrade does.
+    void createView(String name, String sql, String... columnNames) {
+        List<ViewDefinition.ViewColumn> columns = Stream.of(columnNames)
+                .map(column -> new ViewDefinition.ViewColumn(column, column, DataType.INT, true))
+                .toList();
+        views.put(
+                name,
+                new ViewDescriptor(DATABASE.id(), new ViewDefinition(name, "root", DATABASE.name(), sql, columns, "")));
+        catalogVersion++;
+    }
+
     void shareTablets() {
         tables.replaceAll((_, table) -> {
             table.partitions()
@@ -241,7 +256,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                 catalogVersion,
                 List.of(DATABASE),
                 tables.values().stream().map(TableSnapshot::descriptor).toList(),
-                featureLevel);
+                featureLevel,
+                List.copyOf(views.values()));
         Map<TableId, TableSnapshot> snapshots = new HashMap<>();
         tableIds.forEach(tableId -> findCachedTable(tableId).ifPresent(table -> snapshots.put(tableId, table)));
         return CompletableFuture.completedFuture(new ClusterSnapshot(lastTransactionId, cachedCatalog, snapshots));

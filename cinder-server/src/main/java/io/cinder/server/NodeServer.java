@@ -48,6 +48,7 @@ import io.cinder.server.sql.SlowQueryLog;
 import io.cinder.server.sql.SqlRoutes;
 import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
+import io.cinder.server.sql.ViewExecutor;
 import io.cinder.sql.statement.BackupStatement;
 import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.CorrectionStatement;
@@ -64,6 +65,7 @@ import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.ShowTransactionStatement;
 import io.cinder.sql.statement.UserParser;
+import io.cinder.sql.statement.ViewStatement;
 import io.cinder.storage.NodeRegistration;
 import io.cinder.storage.store.StorageDevice;
 import java.io.IOException;
@@ -172,8 +174,9 @@ public final class NodeServer {
         ClusterSessions sessions = process.createOnEventLoop(
                 () -> new ClusterSessions(node, statements.getSessions(), slowQueries, engine::listScanUsage));
         statements.registerFamily(CoordinatorStatement::parseStatement, new CoordinatorExecutor());
-        var queries = new QueryExecutor(engine);
+        var queries = new QueryExecutor(engine, process.authenticator);
         statements.registerFamily(QueryStatement::parseStatement, queries);
+        statements.registerFamily(ViewStatement::parseStatement, new ViewExecutor(queries));
         statements.registerFamily(SessionParser::parseStatement, new SessionExecutor(sessions, queries));
         statements.registerFamily(
                 FileLoadParser::parseStatement, new FileLoadExecutor(loader.transactions(), fileSources, cipher));

@@ -97,7 +97,7 @@ final class FakeCoordinator {
                 ReadSnapshot.class,
                 _ -> new ReadSnapshot.Response(
                         events.size(),
-                        new Catalog(1, List.of(), List.of(), featureLevel),
+                        new Catalog(1, List.of(), List.of(), featureLevel, List.of()),
                         incarnationsByNonce.size(),
                         List.copyOf(nodes.values()),
                         List.of(),

@@ -114,7 +114,7 @@ public record RestoreCommands(
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (SnapshotManifest.Table source : manifest.tables()) {
             String name = source.definition().name();
-            if (current.findTable(spec.databaseName(), name).isPresent() || !names.add(name)) {
+            if (current.containsTableOrView(spec.databaseName(), name) || !names.add(name)) {
                 throw new CinderException(
                         ErrorCode.ALREADY_EXISTS,
                         "Table '%s.%s' already exists; restore it under another name, with ON (table AS name)"

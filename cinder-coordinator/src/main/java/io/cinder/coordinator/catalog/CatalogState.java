@@ -34,6 +34,7 @@ public final class CatalogState {
     private final StateStore store;
     private final StoredMap<DatabaseDescriptor> storedDatabases;
     private final StoredMap<TableState.Stored> storedTables;
+    private final StoredViews views;
     private final StoredCounter objectIds;
     private final StoredCounter version;
 
@@ -54,6 +55,7 @@ public final class CatalogState {
         this.store = store;
         storedDatabases = store.openMap(RecordType.DATABASE, DatabaseDescriptor.class);
         storedTables = store.openMap(RecordType.TABLE, TableState.Stored.class);
+        views = new StoredViews(store);
         objectIds = store.openCounter("catalogObjectId");
         version = store.openCounter("catalogVersion");
         sharingIndex = store.openCounter("tabletSharingIndex");
@@ -71,9 +73,16 @@ public final class CatalogState {
                             .filter(table -> !table.isStaged())
                             .map(TableState::getDescriptor)
                             .toList(),
-                    store.getFeatureLevel());
+                    store.getFeatureLevel(),
+                    views.listViews().stream()
+                            .filter(view -> databases.containsKey(view.databaseId()))
+                            .toList());
         }
         return cachedCatalog;
+    }
+
+    public StoredViews getViews() {
+        return views;
     }
 
     /// Returns the tables that are not dropped.

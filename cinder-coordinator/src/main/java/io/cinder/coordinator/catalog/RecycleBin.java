@@ -134,6 +134,7 @@ public final class RecycleBin {
     public void dropDatabase(DatabaseDescriptor database, List<TableState> tables, boolean force) {
         tables.forEach(table -> dropTable(table, DropCause.DROP_DATABASE, force));
         if (force) {
+            catalog.getViews().removeDatabase(database.id());
             entries.values().stream()
                     .filter(entry ->
                             entry.database().id().equals(database.id()) && entry.cause() == DropCause.DROP_TABLE)
@@ -180,6 +181,7 @@ public final class RecycleBin {
         } else if (entry.table() != null) {
             listTableEntries(entry.table().id()).forEach(member -> releaseEntry(member, isUrgent));
         } else {
+            catalog.getViews().removeDatabase(entry.database().id());
             deleteEntry(entry);
         }
     }

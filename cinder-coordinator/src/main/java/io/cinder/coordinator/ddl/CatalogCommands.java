@@ -107,7 +107,7 @@ public final class CatalogCommands {
     private void createTable(CreateTable command) {
         DatabaseId databaseId = getDatabaseId(command.databaseName());
         TableDefinition definition = selectLayout(command.definition());
-        if (findTable(command.databaseName(), definition.name()).isPresent()) {
+        if (catalog.getCatalog().containsTableOrView(command.databaseName(), definition.name())) {
             if (command.ifNotExists()) {
                 return;
             }

@@ -32,8 +32,13 @@ public final class CatalogLimits {
         checkObjectCount(catalog, 1);
     }
 
+    static void checkNewView(Catalog catalog, String name) {
+        checkRange("The length of a view name", name.length(), MAX_NAME_LENGTH);
+        checkObjectCount(catalog, 1);
+    }
+
     static void checkNameUnused(Catalog catalog, String databaseName, String tableName) {
-        if (catalog.findTable(databaseName, tableName).isPresent()) {
+        if (catalog.containsTableOrView(databaseName, tableName)) {
             throw new CinderException(
                     ErrorCode.ALREADY_EXISTS,
                     "Table '%s.%s' already exists; choose another name".formatted(databaseName, tableName));
@@ -48,10 +53,15 @@ public final class CatalogLimits {
     }
 
     static void checkObjectCount(Catalog catalog, int addedCount) {
-        if (catalog.databases().size() + catalog.tables().size() + addedCount > MAX_OBJECT_COUNT) {
+        if (catalog.databases().size()
+                        + catalog.tables().size()
+                        + catalog.views().size()
+                        + addedCount
+                > MAX_OBJECT_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The catalog already has the maximum of %d databases and tables".formatted(MAX_OBJECT_COUNT));
+                    "The catalog already has the maximum of %d databases, tables and views"
+                            .formatted(MAX_OBJECT_COUNT));
         }
     }
 }

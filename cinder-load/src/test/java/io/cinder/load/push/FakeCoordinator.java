@@ -47,7 +47,8 @@ final class FakeCoordinator {
             1,
             List.of(new DatabaseDescriptor(DATABASE_ID, "test")),
             List.of(new TableDescriptor(TABLE_ID, DATABASE_ID, TestRows.TABLE)),
-            FeatureLevel.SUPPORTED);
+            FeatureLevel.SUPPORTED,
+            List.of());
 
     final Map<NodeId, NodeDescriptor> nodes = new TreeMap<>();
     final Map<TransactionId, BeginTransaction> openTransactions = new TreeMap<>();

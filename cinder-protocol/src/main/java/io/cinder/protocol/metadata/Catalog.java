@@ -8,14 +8,18 @@ import io.cinder.protocol.membership.FeatureLevel;
 import java.util.List;
 import java.util.Optional;
 
-/// All databases and tables. It has no partitions, so loads do not change it.
+/// All databases, tables and views. It has no partitions, so loads do not change it.
 ///
 /// @param version the log index of the last change
 /// @param featureLevel the cluster's [FeatureLevel]
 public record Catalog(
-        long version, List<DatabaseDescriptor> databases, List<TableDescriptor> tables, int featureLevel) {
+        long version,
+        List<DatabaseDescriptor> databases,
+        List<TableDescriptor> tables,
+        int featureLevel,
+        List<ViewDescriptor> views) {
     /// What a node knows before its first read. Its version differs from that of a new cluster, whose level is higher.
-    public static final Catalog EMPTY = new Catalog(-1, List.of(), List.of(), FeatureLevel.LEVEL_1);
+    public static final Catalog EMPTY = new Catalog(-1, List.of(), List.of(), FeatureLevel.LEVEL_1, List.of());
 
     public Catalog {
         featureLevel = FeatureLevel.decodeLevel(featureLevel);
@@ -47,7 +51,10 @@ public record Catalog(
     public TableDescriptor getTable(String databaseName, String tableName) {
         return findTable(getDatabase(databaseName).name(), tableName)
                 .orElseThrow(() -> new CinderException(
-                        ErrorCode.TABLE_NOT_FOUND, "Unknown table '%s.%s'".formatted(databaseName, tableName)));
+                        ErrorCode.TABLE_NOT_FOUND,
+                        findView(databaseName, tableName).isPresent()
+                                ? "'%s.%s' is a view, not a table".formatted(databaseName, tableName)
+                                : "Unknown table '%s.%s'".formatted(databaseName, tableName)));
     }
 
     public Optional<TableDescriptor> findTable(String databaseName, String tableName) {
@@ -63,5 +70,19 @@ public record Catalog(
 
     public Optional<TableDescriptor> findTable(TableId tableId) {
         return tables.stream().filter(table -> table.id().equals(tableId)).findFirst();
+    }
+
+    public Optional<ViewDescriptor> findView(String databaseName, String viewName) {
+        DatabaseId databaseId =
+                findDatabase(databaseName).map(DatabaseDescriptor::id).orElse(null);
+        return views.stream()
+                .filter(view -> view.databaseId().equals(databaseId)
+                        && view.definition().name().equalsIgnoreCase(viewName))
+                .findFirst();
+    }
+
+    public boolean containsTableOrView(String databaseName, String name) {
+        return findTable(databaseName, name).isPresent()
+                || findView(databaseName, name).isPresent();
     }
 }

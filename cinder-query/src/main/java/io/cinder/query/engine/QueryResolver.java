@@ -9,6 +9,7 @@ import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.metadata.ViewDescriptor;
 import io.cinder.query.QuerySession;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.sql.planner.LogicalPlan;
@@ -106,7 +107,7 @@ record QueryResolver(
             }
             session.accessCheck().checkSelect(databaseName, name, enclosingView);
             names.add(new TableName(databaseName, name));
-            return Optional.empty();
+            return catalog.findView(databaseName, name).map(ViewDescriptor::definition);
         };
         // This releases the reservation of an earlier attempt.
         memory.setSizeBytes(0);
@@ -131,11 +132,12 @@ record QueryResolver(
         }
     }
 
-    /// Returns the descriptor of each name, or null for one that does not exist.
+    /// Returns the table and the view of each name, with null for those that do not exist.
     private static List<@Nullable Object> findObjects(Catalog catalog, Set<TableName> names) {
         List<@Nullable Object> objects = new ArrayList<>();
         for (TableName name : names) {
             objects.add(catalog.findTable(name.databaseName(), name.name()).orElse(null));
+            objects.add(catalog.findView(name.databaseName(), name.name()).orElse(null));
         }
         return objects;
     }

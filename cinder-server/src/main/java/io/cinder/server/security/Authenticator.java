@@ -109,7 +109,7 @@ public final class Authenticator implements AutoCloseable {
         return findAccount(userName).thenApply(account -> account.orElseThrow(() -> createFailure(userName)));
     }
 
-    private CompletableFuture<Optional<UserAccount>> findAccount(String userName) {
+    public CompletableFuture<Optional<UserAccount>> findAccount(String userName) {
         return userName.equals(root.name())
                 ? CompletableFuture.completedFuture(Optional.of(root))
                 : directory.findAccount(userName);

@@ -24,7 +24,7 @@ public final class InformationSchema {
     static final String COLLATION = "utf8mb4_bin";
     static final int COLLATION_ID = 46;
     static final String ENGINE = "OLAP";
-    static final String TABLE_TYPE = "BASE TABLE";
+
     static final String SORT_KEY_INDEX_NAME = "SORT_KEY";
 
     static final String CATALOG = "def";
@@ -45,12 +45,12 @@ public final class InformationSchema {
         engine.registerSystemTable(new ListingTable<>(
                 "TABLES",
                 defineTables(),
-                (session, _) ->
-                        MeasuredTable.measureTables(
-                                listVisible(session, VisibleTable::listTables), node, session.timeout())
-                                .stream()));
-        registerColumnTable("COLUMNS", defineColumns(), VisibleTable::listColumns);
-        registerColumnTable("STATISTICS", defineStatistics(), VisibleTable::listSortColumns);
+                (session, _) -> MeasuredTable.measureTables(
+                        listVisible(session, VisibleRelation::listRelations), node, session.timeout())
+                        .stream()));
+        registerTable("VIEWS", defineViews(), VisibleView::listViews);
+        registerColumnTable("COLUMNS", defineColumns(), VisibleRelation::listColumns);
+        registerColumnTable("STATISTICS", defineStatistics(), VisibleRelation::listSortColumns);
         registerTable(
                 "KEYWORDS",
                 new ResultTable<String>().addText("WORD", word -> word).addNumber("RESERVED", _ -> 1),
@@ -74,7 +74,7 @@ public final class InformationSchema {
                 "REFERENTIAL_CONSTRAINTS",
                 "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME UNIQUE_CONSTRAINT_SCHEMA "
                         + "UNIQUE_CONSTRAINT_NAME UPDATE_RULE DELETE_RULE TABLE_NAME REFERENCED_TABLE_NAME");
-        registerEmptyTable("VIEWS", "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME VIEW_DEFINITION");
+
         registerEmptyTable(
                 "ROUTINES", "SPECIFIC_NAME ROUTINE_CATALOG ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE ROUTINE_COMMENT");
     }
@@ -99,7 +99,7 @@ public final class InformationSchema {
                 .addText("TABLE_CATALOG", _ -> CATALOG)
                 .addText("TABLE_SCHEMA", MeasuredTable::getDatabaseName)
                 .addText("TABLE_NAME", MeasuredTable::getName)
-                .addText("TABLE_TYPE", _ -> TABLE_TYPE)
+                .addText("TABLE_TYPE", measured -> measured.table().getTableType())
                 .addText("ENGINE", _ -> ENGINE)
                 .addColumn("TABLE_ROWS", BIGINT, MeasuredTable::getRowCount)
                 .addColumn("AVG_ROW_LENGTH", BIGINT, MeasuredTable::getMeanRowBytes)
@@ -110,6 +110,18 @@ public final class InformationSchema {
                 .addNulls(DATETIME, "CREATE_TIME", "UPDATE_TIME")
                 .addText("TABLE_COLLATION", _ -> COLLATION)
                 .addText("TABLE_COMMENT", MeasuredTable::getComment);
+    }
+
+    private static ResultTable<VisibleView> defineViews() {
+        return new ResultTable<VisibleView>()
+                .addText("TABLE_CATALOG", _ -> CATALOG)
+                .addText("TABLE_SCHEMA", VisibleView::databaseName)
+                .addText("TABLE_NAME", VisibleView::getName)
+                .addText("VIEW_DEFINITION", view -> view.definition().sql())
+                .addText("CHECK_OPTION", _ -> "NONE")
+                .addText("IS_UPDATABLE", _ -> "NO")
+                .addText("DEFINER", view -> view.definition().definer() + "@%")
+                .addText("SECURITY_TYPE", _ -> "DEFINER");
     }
 
     private static ResultTable<VisibleColumn> defineColumnIdentity() {
@@ -137,7 +149,7 @@ public final class InformationSchema {
                 .addText("COLUMN_KEY", VisibleColumn::getKeyKind)
                 .addText("EXTRA", _ -> "")
                 .addText("PRIVILEGES", _ -> "")
-                .addText("COLUMN_COMMENT", VisibleColumn::getComment)
+                .addText("COLUMN_COMMENT", VisibleColumn::comment)
                 .addText("GENERATION_EXPRESSION", _ -> "")
                 // StarRocks adds these two, and its connectors read them.
                 .addColumn(
@@ -153,7 +165,7 @@ public final class InformationSchema {
                 .addNumber("NON_UNIQUE", _ -> 1)
                 .addText("INDEX_SCHEMA", column -> column.table().databaseName())
                 .addText("INDEX_NAME", _ -> SORT_KEY_INDEX_NAME)
-                .addNumber("SEQ_IN_INDEX", VisibleColumn::getSortPosition)
+                .addNumber("SEQ_IN_INDEX", VisibleColumn::sortPosition)
                 .addText("COLLATION", _ -> "A")
                 .addNulls(BIGINT, "CARDINALITY", "SUB_PART")
                 .addText("INDEX_TYPE", _ -> "SORTED");
@@ -167,11 +179,13 @@ public final class InformationSchema {
     }
 
     private void registerColumnTable(
-            String name, ResultTable<VisibleColumn> definition, Function<VisibleTable, List<VisibleColumn>> selector) {
+            String name,
+            ResultTable<VisibleColumn> definition,
+            Function<VisibleRelation, List<VisibleColumn>> selector) {
         registerTable(
                 name,
                 definition,
-                (catalog, account) -> VisibleTable.listTables(catalog, account).stream()
+                (catalog, account) -> VisibleRelation.listRelations(catalog, account).stream()
                         .map(selector)
                         .flatMap(List::stream)
                         .toList());

@@ -11,11 +11,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 /// A table with its size.
 ///
-/// @param size null at feature level 1, and for a table that has just been dropped
+/// @param size null at feature level 1, for a view, and for a table that has just been dropped
 
-record MeasuredTable(VisibleTable table, ReadTableSizes.@Nullable TableSize size) {
+record MeasuredTable(VisibleRelation table, ReadTableSizes.@Nullable TableSize size) {
     /// Blocks for one request to the coordinator leader.
-    static List<MeasuredTable> measureTables(List<VisibleTable> tables, NodeContext node, Duration timeout) {
+    static List<MeasuredTable> measureTables(
+            List<? extends VisibleRelation> tables, NodeContext node, Duration timeout) {
         Map<TableId, ReadTableSizes.TableSize> sizes =
                 node.metadata().getCachedCatalog().featureLevel() < FeatureLevel.LEVEL_2
                         ? Map.of()
@@ -24,8 +25,11 @@ record MeasuredTable(VisibleTable table, ReadTableSizes.@Nullable TableSize size
                                         () -> node.coordinator().call(new ReadTableSizes(), timeout)))
                                 .sizes();
         return tables.stream()
-                .map(table ->
-                        new MeasuredTable(table, sizes.get(table.descriptor().id())))
+                .map(table -> new MeasuredTable(
+                        table,
+                        table instanceof VisibleTable stored
+                                ? sizes.get(stored.descriptor().id())
+                                : null))
                 .toList();
     }
 

@@ -1,25 +1,34 @@
 package io.cinder.server.sql;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.ViewDefinition;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryCancellation;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
+import io.cinder.query.ResultColumn;
+import io.cinder.server.security.Authenticator;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.planner.SessionValues;
 import io.cinder.sql.statement.QueryStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// Runs a query in the query engine, under the session's variables and the user's grants.
 public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     private final QueryEngine engine;
+    private final Authenticator authenticator;
 
-    public QueryExecutor(QueryEngine engine) {
+    public QueryExecutor(QueryEngine engine, Authenticator authenticator) {
         this.engine = engine;
+        this.authenticator = authenticator;
     }
 
     @Override
@@ -55,6 +64,19 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         return readFirstValue(startQuery(sql, context, false));
     }
 
+    /// Plans a query, and returns its columns.
+    ///
+    /// @param checkTable gets the database and the name of each table and view, also within views
+    List<ResultColumn> describeQuery(String sql, StatementContext context, BiConsumer<String, String> checkTable) {
+        QuerySession session = createQuerySession(context, false, (databaseName, tableName, view) -> {
+            checkSelect(context, databaseName, tableName, view);
+            checkTable.accept(databaseName, tableName);
+        });
+        try (QueryResult result = engine.executeQuery(sql, List.of(), session)) {
+            return result.getColumns();
+        }
+    }
+
     private static Optional<Object> readFirstValue(QueryResult result) {
         try (result) {
             return Optional.ofNullable(new QueryRows(result, 1).next().getFirst());
@@ -62,22 +84,42 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     }
 
     private QueryResult startQuery(String sql, StatementContext context, boolean storesResult) {
-        return engine.executeQuery(
-                DriverMetadataQueries.rewriteQuery(sql), List.of(), createQuerySession(context, storesResult));
+        QuerySession session = createQuerySession(
+                context,
+                storesResult,
+                (databaseName, tableName, view) -> checkSelect(context, databaseName, tableName, view));
+        return engine.executeQuery(DriverMetadataQueries.rewriteQuery(sql), List.of(), session);
     }
 
-    private static QuerySession createQuerySession(StatementContext context, boolean storesResult) {
+    /// The definer's current grants apply, so a view does not outlast a `REVOKE`.
+    private void checkSelect(
+            StatementContext context, String databaseName, String tableName, @Nullable ViewDefinition view) {
+        if (view == null) {
+            context.getAccount().checkPrivilege(Privilege.SELECT, databaseName, tableName);
+            return;
+        }
+        Optional<UserAccount> definer = context.await(authenticator.findAccount(view.definer()));
+        if (definer.isEmpty() || !definer.get().hasPrivilege(Privilege.SELECT, databaseName, tableName)) {
+            throw new CinderException(
+                    ErrorCode.ACCESS_DENIED,
+                    "Access denied: user '%s', who defined view '%s', needs the SELECT privilege on %s.%s"
+                            .formatted(view.definer(), view.name(), databaseName, tableName));
+        }
+    }
+
+    private static QuerySession createQuerySession(
+            StatementContext context, boolean storesResult, QuerySession.AccessCheck accessCheck) {
         SessionVariables variables = context.getSession().getVariables();
-        UserAccount account = context.getAccount();
+
         var cancellation = new QueryCancellation();
         context.addCancelListener(cancellation::cancel);
         return new QuerySession(
                 context.getSession().getDatabaseName(),
-                account.name(),
+                context.getAccount().name(),
                 variables.getTimeZone(),
                 variables.getFixedReplicaNumber(),
                 context.getRemainingTime(),
-                (databaseName, tableName, _) -> account.checkPrivilege(Privilege.SELECT, databaseName, tableName),
+                accessCheck,
                 new SessionResolver(context.getSession()),
                 cancellation,
                 storesResult);

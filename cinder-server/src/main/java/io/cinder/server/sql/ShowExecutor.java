@@ -1,13 +1,11 @@
 package io.cinder.server.sql;
 
-import io.cinder.core.id.DatabaseId;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.node.NodeContext;
-import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
 import io.cinder.sql.statement.ShowStatement;
 import java.util.List;
@@ -41,7 +39,7 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             .addText("Table", column -> column.table().getName())
             .addNumber("Non_unique", _ -> 1)
             .addText("Key_name", _ -> InformationSchema.SORT_KEY_INDEX_NAME)
-            .addNumber("Seq_in_index", VisibleColumn::getSortPosition)
+            .addNumber("Seq_in_index", VisibleColumn::sortPosition)
             .addText("Column_name", VisibleColumn::getName)
             .addText("Collation", _ -> "A")
             .addNulls(DataType.BIGINT, "Cardinality", "Sub_part");
@@ -104,10 +102,14 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                 DATA.createResult(measureTables(selectTables(show, context), context), filter);
             case ShowStatement.Columns show -> showColumns(show, context);
             case ShowStatement.Indexes show ->
-                INDEXES.createResult(readTable(show.table(), context).listSortColumns(), filter);
+                INDEXES.createResult(
+                        VisibleRelation.readRelation(show.table(), context).listSortColumns(), filter);
             case ShowStatement.CreateTable show ->
-                CREATE_TABLE.createResult(
-                        List.of(context.readTable(show.table()).definition()), filter);
+                switch (VisibleRelation.readRelation(show.table(), context)) {
+                    case VisibleTable table ->
+                        CREATE_TABLE.createResult(List.of(table.descriptor().definition()), filter);
+                    case VisibleView view -> ViewExecutor.showCreateView(view);
+                };
             case ShowStatement.Partitions show -> new LayoutListing(show.table(), context).showPartitions(filter);
             case ShowStatement.Tablets show ->
                 new LayoutListing(show.table(), context).showTablets(node.metadata(), filter);
@@ -123,9 +125,9 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
 
     private static StatementResult showTables(ShowStatement.Tables show, StatementContext context) {
         String databaseName = context.resolveDatabaseName(show.databaseName());
-        var result = new ResultTable<VisibleTable>().addText("Tables_in_" + databaseName, VisibleTable::getName);
+        var result = new ResultTable<VisibleRelation>().addText("Tables_in_" + databaseName, VisibleRelation::getName);
         if (show.full()) {
-            result.addText("Table_type", _ -> InformationSchema.TABLE_TYPE);
+            result.addText("Table_type", VisibleRelation::getTableType);
         }
         return result.createResult(listTables(databaseName, context), show.filter());
     }
@@ -142,38 +144,37 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                 .addText("Default", VisibleColumn::getDefaultValue)
                 .addText("Extra", _ -> "");
         if (show.full()) {
-            result.addText("Privileges", _ -> "").addText("Comment", VisibleColumn::getComment);
+            result.addText("Privileges", _ -> "").addText("Comment", VisibleColumn::comment);
         }
-        return result.createResult(readTable(show.table(), context).listColumns(), show.filter());
+        return result.createResult(
+                VisibleRelation.readRelation(show.table(), context).listColumns(), show.filter());
     }
 
-    private List<MeasuredTable> measureTables(List<VisibleTable> tables, StatementContext context) {
+    private List<MeasuredTable> measureTables(List<? extends VisibleRelation> tables, StatementContext context) {
         return MeasuredTable.measureTables(tables, node, context.getCoordinatorTimeout());
     }
 
-    private static List<VisibleTable> selectTables(ShowStatement.Data show, StatementContext context) {
+    private static List<? extends VisibleRelation> selectTables(ShowStatement.Data show, StatementContext context) {
         if (show.table() != null) {
-            return List.of(readTable(show.table(), context));
+            return List.of(VisibleRelation.readRelation(show.table(), context));
         }
         String databaseName = context.getSession().getDatabaseName();
         return databaseName == null
                 ? VisibleTable.listTables(context.readCatalog(), context.getAccount())
-                : listTables(databaseName, context);
+                : listTables(databaseName, context).stream()
+                        .filter(VisibleTable.class::isInstance)
+                        .toList();
     }
 
-    private static List<VisibleTable> listTables(String databaseName, StatementContext context) {
+    private static List<VisibleRelation> listTables(String databaseName, StatementContext context) {
         if (databaseName.equalsIgnoreCase(InformationSchema.NAME)) {
             return List.of();
         }
         context.getAccount().checkAnyPrivilege(databaseName);
         Catalog catalog = context.readCatalog();
-        DatabaseId databaseId = catalog.getDatabase(databaseName).id();
-        return VisibleTable.listTables(catalog, context.getAccount()).stream()
-                .filter(table -> table.descriptor().databaseId().equals(databaseId))
+        String storedName = catalog.getDatabase(databaseName).name();
+        return VisibleRelation.listRelations(catalog, context.getAccount()).stream()
+                .filter(table -> table.databaseName().equals(storedName))
                 .toList();
-    }
-
-    private static VisibleTable readTable(QualifiedName name, StatementContext context) {
-        return new VisibleTable(context.resolveDatabaseName(name.databaseName()), context.readTable(name));
     }
 }

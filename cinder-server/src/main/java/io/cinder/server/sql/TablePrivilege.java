@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 /// A row of `information_schema.TABLE_PRIVILEGES`: a privilege of the querying user, whatever the scope of its grant.
 
-record TablePrivilege(String userName, VisibleTable table, Privilege privilege) {
+record TablePrivilege(String userName, VisibleRelation table, Privilege privilege) {
     static final ResultTable<TablePrivilege> LISTING = new ResultTable<TablePrivilege>()
             .addText("GRANTEE", row -> "'%s'@'%%'".formatted(row.userName()))
             .addText("TABLE_CATALOG", _ -> InformationSchema.CATALOG)
@@ -17,7 +17,7 @@ record TablePrivilege(String userName, VisibleTable table, Privilege privilege) 
             .addText("IS_GRANTABLE", _ -> "NO");
 
     static List<TablePrivilege> listPrivileges(Catalog catalog, UserAccount account) {
-        return VisibleTable.listTables(catalog, account).stream()
+        return VisibleRelation.listRelations(catalog, account).stream()
                 .flatMap(table -> Stream.of(Privilege.ADMIN, Privilege.LOAD, Privilege.SELECT)
                         .filter(privilege -> account.hasPrivilege(privilege, table.databaseName(), table.getName()))
                         .map(privilege -> new TablePrivilege(account.name(), table, privilege)))

@@ -3,7 +3,6 @@ package io.cinder.server.sql;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
-import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TypeKind;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// A column, described in MySQL's terms.
 ///
 /// @param position from 1
-record VisibleColumn(VisibleTable table, Column column, int position) {
+/// @param sortPosition the position in the sort key from 1, or 0
+record VisibleColumn(VisibleRelation table, Column column, int position, int sortPosition, String comment) {
     String getName() {
         return column.name();
     }
@@ -80,16 +80,7 @@ record VisibleColumn(VisibleTable table, Column column, int position) {
         return column.defaultValue();
     }
 
-    /// Returns the position in the sort key from 1, or 0.
-    int getSortPosition() {
-        return table.descriptor().getSchema().sortColumnIds().indexOf(column.id()) + 1;
-    }
-
     String getKeyKind() {
-        return getSortPosition() > 0 ? "DUP" : "";
-    }
-
-    String getComment() {
-        return table.descriptor().definition().properties().getOrDefault(TableComments.getColumnKey(column.id()), "");
+        return sortPosition > 0 ? "DUP" : "";
     }
 }

@@ -9,14 +9,14 @@ import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.user.UserAccount;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /// A table on which the user has a privilege.
-record VisibleTable(String databaseName, TableDescriptor descriptor) {
+record VisibleTable(String databaseName, TableDescriptor descriptor) implements VisibleRelation {
     /// Returns the user's tables, ordered by database and name.
     static List<VisibleTable> listTables(Catalog catalog, UserAccount account) {
         Map<DatabaseId, String> databaseNames = catalog.databases().stream()
@@ -28,25 +28,32 @@ record VisibleTable(String databaseName, TableDescriptor descriptor) {
                 .toList();
     }
 
-    String getName() {
+    @Override
+    public String getTableType() {
+        return "BASE TABLE";
+    }
+
+    @Override
+    public String getName() {
         return descriptor.getName();
     }
 
-    String getComment() {
+    @Override
+    public String getComment() {
         return descriptor.definition().properties().getOrDefault(TableComments.TABLE_KEY, "");
     }
 
-    List<VisibleColumn> listColumns() {
-        List<Column> columns = descriptor.getSchema().columns();
-        return IntStream.range(0, columns.size())
-                .mapToObj(index -> new VisibleColumn(this, columns.get(index), index + 1))
-                .toList();
-    }
-
-    List<VisibleColumn> listSortColumns() {
-        return listColumns().stream()
-                .filter(column -> column.getSortPosition() > 0)
-                .sorted(Comparator.comparingInt(VisibleColumn::getSortPosition))
-                .toList();
+    @Override
+    public List<VisibleColumn> listColumns() {
+        List<VisibleColumn> columns = new ArrayList<>();
+        for (Column column : descriptor.getSchema().columns()) {
+            columns.add(new VisibleColumn(
+                    this,
+                    column,
+                    columns.size() + 1,
+                    descriptor.getSchema().sortColumnIds().indexOf(column.id()) + 1,
+                    descriptor.definition().properties().getOrDefault(TableComments.getColumnKey(column.id()), "")));
+        }
+        return columns;
     }
 }

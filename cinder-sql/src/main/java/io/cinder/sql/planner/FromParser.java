@@ -167,6 +167,7 @@ record FromParser(
                 context.getEnvironment().tables().resolveTable(databaseName, name, enclosingView);
         if (view.isPresent()) {
             tokens.refuse("'%s' is a view".formatted(name), "FOR VERSION AS OF", "FOR TIME AS OF");
+            context.recordImplicitAlias(databaseName, name);
             return parseAlias(expandView(view.get()), name);
         }
         return tokens.accept("FOR VERSION", "FOR TIME")

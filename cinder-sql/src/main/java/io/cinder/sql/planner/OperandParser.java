@@ -13,7 +13,6 @@ import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -114,7 +113,6 @@ record OperandParser(TokenCursor tokens, ParseContext context, QueryParser queri
         do {
             components.add(tokens.parseIdentifier());
         } while (tokens.accept("."));
-        context.recordColumnName(components.getLast());
-        return new SqlIdentifier(components, POSITION);
+        return context.createColumnName(components);
     }
 }

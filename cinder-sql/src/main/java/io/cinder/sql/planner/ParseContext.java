@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ final class ParseContext {
     /// The numbers in the tree, which the tokens without their literals do not determine.
     private final StringBuilder treeNumbers = new StringBuilder();
 
+    private final List<SqlIdentifier> qualifiedColumns = new ArrayList<>();
+    private final Set<String> implicitAliases = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private boolean namesTransactionColumn;
     private boolean hasNaturalJoin;
 
@@ -83,6 +87,20 @@ final class ParseContext {
         namesTransactionColumn |= name.equalsIgnoreCase(ParsedQuery.TRANSACTION_COLUMN_NAME);
     }
 
+    SqlIdentifier createColumnName(List<String> components) {
+        recordColumnName(components.getLast());
+        var name = new SqlIdentifier(components, SyntaxNodes.POSITION);
+        if (components.size() == 3) {
+            qualifiedColumns.add(name);
+        }
+        return name;
+    }
+
+    /// Records a view, which Calcite knows only by an alias that is its unqualified name.
+    void recordImplicitAlias(String databaseName, String name) {
+        implicitAliases.add(databaseName + "." + name);
+    }
+
     void recordNaturalJoin() {
         hasNaturalJoin = true;
     }
@@ -91,6 +109,11 @@ final class ParseContext {
         if (namesTransactionColumn && hasNaturalJoin) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED, "A query that names _txn_id cannot have a NATURAL join; use ON or USING");
+        }
+        for (SqlIdentifier column : qualifiedColumns) {
+            if (implicitAliases.contains(String.join(".", column.names.subList(0, 2)))) {
+                column.setNames(column.names.subList(1, 3), null);
+            }
         }
         return new ParsedQuery(
                 mode,

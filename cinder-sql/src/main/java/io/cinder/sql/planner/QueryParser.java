@@ -265,7 +265,7 @@ public final class QueryParser {
         }
         // Calcite represents the star as an empty name.
         components.add("");
-        return new SqlIdentifier(components, POSITION);
+        return context.createColumnName(components);
     }
 
     private String getItemText(SqlNode item) {

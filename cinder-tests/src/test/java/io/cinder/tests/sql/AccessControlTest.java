@@ -15,6 +15,7 @@ import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.Waits;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
@@ -64,6 +65,34 @@ class AccessControlTest {
 
             assertThat(send.apply(foreignRows)).contains("secret");
             assertThat(send.apply(history)).contains("secret");
+        }
+    }
+
+    @Test
+    void viewReadsItsTablesWithCurrentGrantsOfItsDefiner() throws SQLException {
+        executeAsRoot("INSERT INTO salaries VALUES (10), (20)");
+        executeAsRoot("CREATE VIEW payroll (total) COMMENT 'All' AS SELECT SUM(n) FROM salaries");
+        executeAsRoot("CREATE USER author IDENTIFIED BY 'first'");
+        executeAsRoot("GRANT SELECT ON payroll TO author");
+        executeAsRoot("GRANT ADMIN ON report TO author");
+
+        try (Connection author = JdbcDriver.MYSQL.connect(cluster, database, "author", "first");
+                Statement statement = author.createStatement()) {
+            assertThatThrownBy(() -> statement.execute("CREATE VIEW report AS SELECT * FROM salaries"))
+                    .hasMessageContaining(DENIED);
+            assertThatThrownBy(() -> statement.execute("DROP VIEW payroll")).hasMessageContaining(DENIED);
+            statement.execute("CREATE VIEW report AS SELECT total + 1, USER() FROM payroll");
+            assertThat(queryColumn(author, "SELECT * FROM report")).containsExactly("31");
+            assertThat(queryColumn(author, "SHOW TABLES")).containsExactly("payroll", "report");
+            assertThat(cluster.queryRows(database, "SELECT * FROM report")).containsExactly("31|root@%");
+
+            executeAsRoot("REVOKE SELECT ON payroll FROM author");
+            assertThatThrownBy(() -> queryColumn(author, "SELECT * FROM report"))
+                    .hasMessageContaining(DENIED);
+            assertThatThrownBy(() -> queryColumn(author, "SHOW CREATE VIEW payroll"))
+                    .hasMessageContaining(DENIED);
+            assertThat(queryColumn(author, "SELECT table_name FROM information_schema.views"))
+                    .containsExactly("report");
         }
     }
 

@@ -1,0 +1,50 @@
+package io.cinder.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.id.DatabaseId;
+import io.cinder.protocol.metadata.ViewDescriptor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/// The views of all databases, recycled ones included. Callers advance the catalog's version. Event loop.
+public final class StoredViews {
+    private record Stored(long id, ViewDescriptor view) {}
+
+    private final StoredMap<Stored> storedViews;
+    private final StoredCounter viewIds;
+
+    /// In the order of the IDs.
+    private final Map<ViewDescriptor, Long> idsByView = new LinkedHashMap<>();
+
+    StoredViews(StateStore store) {
+        storedViews = store.openMap(RecordType.VIEW, Stored.class);
+        viewIds = store.openCounter("viewId");
+        storedViews.forEachValue(stored -> idsByView.put(stored.view(), stored.id()));
+    }
+
+    public List<ViewDescriptor> listViews() {
+        return List.copyOf(idsByView.keySet());
+    }
+
+    public void addView(ViewDescriptor view) {
+        long id = viewIds.allocateId();
+        idsByView.put(view, id);
+        storedViews.putValue(id, new Stored(id, view));
+    }
+
+    public void removeView(ViewDescriptor view) {
+        storedViews.deleteValue(requireNonNull(idsByView.remove(view)));
+    }
+
+    void removeDatabase(DatabaseId databaseId) {
+        listViews().stream()
+                .filter(view -> view.databaseId().equals(databaseId))
+                .forEach(this::removeView);
+    }
+}

@@ -1,0 +1,92 @@
+package io.cinder.coordinator.ddl;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.ViewDefinition;
+import io.cinder.protocol.ddl.CreateView;
+import io.cinder.protocol.ddl.DropView;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.ViewDescriptor;
+import java.util.Optional;
+
+/// Creates and drops views. Nodes validate and run their queries.
+public record ViewCommands(CatalogState catalog) {
+    /// Every node reads all views again after each change of the catalog.
+    private static final int MAX_TOTAL_LENGTH = 4 << 20;
+
+    /// The type and the lengths that each column and each view add to their text.
+    private static final int RECORD_OVERHEAD_LENGTH = 32;
+
+    public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addDdlCommand(CreateView.class, this::createView);
+        handlers.addDdlCommand(DropView.class, this::dropView);
+    }
+
+    private void createView(CreateView command) {
+        Catalog current = catalog.getCatalog();
+        FeatureLevel.checkEnabled(current.featureLevel(), FeatureLevel.LEVEL_2, "CREATE VIEW");
+        var view =
+                new ViewDescriptor(current.getDatabase(command.databaseName()).id(), command.definition());
+        String name = command.definition().name();
+        Optional<ViewDescriptor> existing = current.findView(command.databaseName(), name);
+        boolean isTable = current.findTable(command.databaseName(), name).isPresent();
+        if (isTable || (existing.isPresent() && !command.replaces())) {
+            if (command.ifNotExists() && !isTable) {
+                return;
+            }
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "%s '%s.%s' already exists".formatted(isTable ? "Table" : "View", command.databaseName(), name));
+        }
+        checkTotalLength(
+                measureView(view) - existing.map(ViewCommands::measureView).orElse(0L));
+        if (existing.isPresent()) {
+            catalog.getViews().removeView(existing.get());
+        } else {
+            CatalogLimits.checkNewView(current, name);
+        }
+        catalog.getViews().addView(view);
+        catalog.advanceVersion();
+    }
+
+    private void dropView(DropView command) {
+        Optional<ViewDescriptor> view = catalog.getCatalog().findView(command.databaseName(), command.viewName());
+        if (view.isEmpty() && !command.ifExists()) {
+            throw new CinderException(
+                    ErrorCode.TABLE_NOT_FOUND,
+                    "View '%s.%s' does not exist".formatted(command.databaseName(), command.viewName()));
+        }
+        if (view.isPresent()) {
+            catalog.getViews().removeView(view.get());
+            catalog.advanceVersion();
+        }
+    }
+
+    private void checkTotalLength(long addedLength) {
+        long totalLength = addedLength
+                + catalog.getViews().listViews().stream()
+                        .mapToLong(ViewCommands::measureView)
+                        .sum();
+        if (totalLength > MAX_TOTAL_LENGTH) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "All views, with those in the recycle bin, would have totalLength=%d characters, but maxTotalLength=%d"
+                            .formatted(totalLength, MAX_TOTAL_LENGTH));
+        }
+    }
+
+    private static long measureView(ViewDescriptor view) {
+        ViewDefinition definition = view.definition();
+        return RECORD_OVERHEAD_LENGTH
+                + definition.sql().length()
+                + definition.comment().length()
+                + definition.columns().stream()
+                        .mapToLong(column -> RECORD_OVERHEAD_LENGTH
+                                + (long) column.name().length()
+                                + column.sourceName().length())
+                        .sum();
+    }
+}

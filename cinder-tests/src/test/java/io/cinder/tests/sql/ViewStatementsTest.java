@@ -1,0 +1,92 @@
+package io.cinder.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class ViewStatementsTest {
+    private final TestCluster cluster;
+    private final String database;
+
+    ViewStatementsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        database = cluster.createDatabase(
+                "CREATE TABLE sales (store INT, amount DECIMAL(9,2))",
+                "CREATE TABLE stores (id INT, region VARCHAR(8))",
+                "INSERT INTO sales VALUES (1, 1.5), (1, 2), (2, 4)",
+                "INSERT INTO stores VALUES (1, 'north'), (2, 'south')",
+                "CREATE VIEW regional AS SELECT region, amount FROM stores JOIN sales ON store = id");
+    }
+
+    @Test
+    void joinsThroughViewOnReplicas() {
+        String sql = "SELECT region, SUM(amount) FROM regional GROUP BY 1 ORDER BY 1";
+
+        assertThat(cluster.queryRows(database, sql)).containsExactly("north|3.50", "south|4.00");
+        assertThat(cluster.queryRows(database, "EXPLAIN ANALYZE " + sql))
+                .anyMatch(line -> line.contains("BroadcastRows"))
+                .anyMatch(line -> line.matches(" +Join .*rows=3 .*"));
+    }
+
+    @Test
+    void listsViewAndItsColumns() throws SQLException {
+        assertThat(cluster.queryRows(database, "SHOW FULL TABLES LIKE 'r%'")).containsExactly("regional|VIEW");
+        assertThat(cluster.queryRows(database, "DESCRIBE regional"))
+                .map(row -> row.substring(0, row.indexOf(')')))
+                .containsExactly("region|varchar(8", "amount|decimal(9,2");
+        assertThat(cluster.queryRows(database, "SHOW CREATE TABLE regional"))
+                .isEqualTo(cluster.queryRows(database, "SHOW CREATE VIEW regional"))
+                .singleElement()
+                .asString()
+                .contains("`regional` (`region`, `amount`) AS SELECT region, amount FROM");
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, database);
+                ResultSet views = connection.getMetaData().getTables(database, null, "%", new String[] {"VIEW"})) {
+            assertThat(views.next()).isTrue();
+            assertThat(views.getString("TABLE_NAME")).isEqualTo("regional");
+            assertThat(views.next()).isFalse();
+        }
+    }
+
+    @Test
+    void keepsOneObjectPerNameThroughReplacementAndDrops() {
+        assertRefused("CREATE TABLE Regional (n INT)", "already exists");
+        assertRefused("ALTER TABLE sales RENAME regional", "already exists");
+        assertRefused("CREATE OR REPLACE VIEW sales AS SELECT 1", "already exists");
+        assertRefused("CREATE VIEW regional AS SELECT 1", "already exists");
+        assertRefused("CREATE OR REPLACE VIEW regional AS SELECT * FROM regional", "would refer to itself");
+        assertRefused("CREATE VIEW twice AS SELECT id, id FROM stores", "repeated");
+        assertRefused("CREATE VIEW broken AS SELECT missing FROM stores", "not found");
+        assertRefused("INSERT INTO regional VALUES ('a', 1)", "is a view");
+        assertRefused("DROP VIEW sales", "does not exist");
+
+        executeStatements(
+                "CREATE VIEW IF NOT EXISTS regional AS SELECT 1", "CREATE OR REPLACE VIEW regional AS SELECT 2");
+        assertThat(cluster.queryRows(database, "SELECT * FROM regional")).containsExactly("2");
+
+        executeStatements("DROP VIEW regional", "DROP VIEW IF EXISTS regional", "CREATE VIEW other AS SELECT 3");
+        assertRefused("SELECT * FROM regional", "not found");
+
+        executeStatements("DROP DATABASE " + database, "RECOVER DATABASE " + database);
+        assertThat(cluster.queryRows(database, "SELECT * FROM other")).containsExactly("3");
+
+        executeStatements("DROP DATABASE " + database + " FORCE", "CREATE DATABASE " + database);
+        assertThat(cluster.queryRows(database, "SHOW TABLES")).isEmpty();
+    }
+
+    private void executeStatements(String... statements) {
+        Stream.of(statements).forEach(sql -> cluster.getClient().executeStatement(database, sql));
+    }
+
+    private void assertRefused(String sql, String expectedMessage) {
+        assertThatThrownBy(() -> executeStatements(sql), sql).hasMessageContaining(expectedMessage);
+    }
+}
