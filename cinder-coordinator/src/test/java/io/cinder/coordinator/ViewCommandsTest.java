@@ -1,0 +1,62 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.ViewDefinition;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateView;
+import io.cinder.protocol.ddl.DropDatabase;
+import io.cinder.protocol.ddl.DropView;
+import io.cinder.protocol.metadata.ViewDescriptor;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ViewCommandsTest {
+    /// Two such views exceed the limit of all views.
+    private static final String LONG_QUERY = "SELECT 1" + " ".repeat(3 << 20);
+
+    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
+
+    @Test
+    void reloadsReplacedAndDroppedViews() {
+        Stream.of("first", "second", "third").forEach(name -> cluster.call(createView(name, "SELECT 1")));
+        cluster.call(createView("FIRST", "SELECT 2"));
+        cluster.call(new DropView(cluster.createRequestId(), "retail", "second", false));
+        List<ViewDescriptor> views = cluster.readCatalog().views();
+        cluster.group.electReloadedLeader();
+
+        assertThat(cluster.readCatalog().views())
+                .isEqualTo(views)
+                .map(view -> view.definition().name() + ": " + view.definition().sql())
+                .containsExactly("third: SELECT 1", "FIRST: SELECT 2");
+    }
+
+    @Test
+    void releasesViewsOfDroppedDatabaseWhenItCanNoLongerBeRecovered() {
+        cluster.call(createView("large", LONG_QUERY));
+        replaceDatabase(/* force= */ true);
+        cluster.call(createView("large", LONG_QUERY));
+        replaceDatabase(/* force= */ false);
+        cluster.assertRefused(createView("large", LONG_QUERY), ErrorCode.LIMIT_EXCEEDED);
+
+        cluster.advanceSeconds(60);
+        cluster.call(createView("large", LONG_QUERY));
+        assertThat(cluster.readCatalog().views()).hasSize(1);
+    }
+
+    private void replaceDatabase(boolean force) {
+        cluster.call(new DropDatabase(cluster.createRequestId(), "retail", false, force));
+        cluster.call(new CreateDatabase(cluster.createRequestId(), "retail", false));
+    }
+
+    private CreateView createView(String name, String sql) {
+        return new CreateView(
+                cluster.createRequestId(),
+                "retail",
+                new ViewDefinition(name, "root", "retail", sql, List.of(), ""),
+                true,
+                false);
+    }
+}
