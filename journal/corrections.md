@@ -65,6 +65,8 @@ the release also waits until their binding records are gone.
 
 Each coordinator then compacts its store, takes a snapshot and deletes the earlier ones, which removes the literals.
 
+The cost is that any restart repeats the passes. With a fault every 10 to 30 s, one purge ended only with the faults, after 142 s.
+
 ## Measurements
 
 One run each on three local nodes of a heavily loaded machine, so only the orders of magnitude count.

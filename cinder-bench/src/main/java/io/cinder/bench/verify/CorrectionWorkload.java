@@ -30,10 +30,11 @@ record CorrectionWorkload(VerifyContext context, Optional<Path> importDirectory)
     private static final int STEPS_PER_TABLE = 200;
 
     private static final int STEPS_PER_PURGE = 25;
-    /// Both count from the last purge.
-    private static final int BACKUP_STEP = 6;
+    /// Several cycles precede the first purge, which may not finish while faults continue.
+    private static final int STEPS_PER_BACKUP = 6;
 
-    private static final int RESTORE_STEP = 12;
+    private static final int BACKUP_STEP = 2;
+    private static final int RESTORE_STEP = 5;
     private static final int MAX_IDLE_MILLIS = 300;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     /// Several runs on one cluster use the same snapshot names.
@@ -58,8 +59,8 @@ record CorrectionWorkload(VerifyContext context, Optional<Path> importDirectory)
         var snapshots = new ArrayList<Long>();
         long batchCount = 0;
         while (steps.size() < STEPS_PER_TABLE) {
-            String backupName = "restored_%d_%d".formatted(tableNumber, steps.size() / STEPS_PER_PURGE);
-            int phase = importDirectory.isPresent() ? steps.size() % STEPS_PER_PURGE : 0;
+            String backupName = "restored_%d_%d".formatted(tableNumber, steps.size() / STEPS_PER_BACKUP);
+            int phase = importDirectory.isPresent() ? steps.size() % STEPS_PER_BACKUP : 0;
             if (phase == BACKUP_STEP && !startBackup(table, backupName, random)) {
                 return false;
             }
