@@ -36,9 +36,6 @@ public record NodeServices(
             Consumer<CinderException> onTermination) {
         var storage = new StorageService(context, devices, config.storage(), registry);
         var loader = new Loader(context, config.load(), registry);
-        if (Boolean.getBoolean("cinder.ingestPrototype")) {
-            storage.getCompactor().setRowMover(new IngestTabletPrototype(loader)::moveRows);
-        }
         var pushes = new PushService(loader, registry);
         var engine = new DistributedQueryEngine(context, storage.getReplicaReader(), config.query(), registry);
         storage.servePurges(engine.getRemovedRowFinder());

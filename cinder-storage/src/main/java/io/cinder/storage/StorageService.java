@@ -147,10 +147,6 @@ public final class StorageService {
     }
 
     /// Returns the reader. Until the node is ready, reads wait.
-    public Compactor getCompactor() {
-        return compactor;
-    }
-
     public ReplicaReader getReplicaReader() {
         return reader;
     }

@@ -19,7 +19,6 @@ import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.RowsetVerifier;
-import io.cinder.storage.segment.BucketShuffler;
 import io.cinder.storage.segment.MergePlanner;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
@@ -37,7 +36,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the merges that [CompactionPolicy] selects, several at once on a hot replica. It belongs to the event loop.
@@ -79,7 +77,6 @@ public final class Compactor {
     private final Map<Replica, Candidate> candidates = new LinkedHashMap<>();
     private final LinkedHashSet<Candidate> queue = new LinkedHashSet<>();
 
-    private @Nullable BiConsumer<TableSchema, List<SegmentSelection>> rowMover;
     private boolean enabled;
     private boolean dispatchScheduled;
     private int runningCount;
@@ -116,10 +113,6 @@ public final class Compactor {
         this.enabled = enabled;
         // Recovery has changed every replica.
         candidates.values().removeIf(this::isSettled);
-    }
-
-    public void setRowMover(BiConsumer<TableSchema, List<SegmentSelection>> rowMover) {
-        this.rowMover = rowMover;
     }
 
     public int getRunningCount() {
@@ -236,10 +229,6 @@ public final class Compactor {
             return List.of();
         }
         Replica replica = candidate.replica;
-        // Two replicas would both move the rows.
-        if (rowMover != null && replicas.getSchema(replica).hasSharedTablets() && getRank(replica) > 0) {
-            return List.of();
-        }
         long rankDelayNanos = config.idleDelay().toNanos() * getRank(replica) / 2;
         Set<Rowset> merging = findMergingRowsets(candidate);
         boolean idle = merging.isEmpty() && candidate.loads.isIdle(nowNanos - rankDelayNanos);
@@ -300,17 +289,6 @@ public final class Compactor {
     private MergeResult mergeRowsets(TableSchema schema, Merge merge) throws IOException {
         List<SegmentSelection> segments = new ArrayList<>();
         merge.inputs().forEach(input -> segments.addAll(input.openSegments()));
-        if (rowMover != null && schema.hasSharedTablets()) {
-            rowMover.accept(schema, segments);
-            BucketShuffler.writeEmptySegment(schema, segments, merge.writer());
-            StoredSegment empty = merge.writer().finishSegment();
-            return new MergeResult(
-                    new Rowset(merge.versions(), null, List.of(empty)),
-                    segments.stream()
-                            .mapToLong(input -> input.segment().getRowCount())
-                            .sum(),
-                    empty.readAllBytes());
-        }
         List<StoredSegment> outputs = new ArrayList<>();
         long rowCount = 0;
         try (MemoryReservation memory = memoryPool.openReservation("a compaction")) {
