@@ -86,6 +86,17 @@ Thread CPU time in ns per row, best of at least 7 rounds on a busy machine:
 
 In a cluster of 24 nodes a merge still costs about 210 ns per row. Decoding, encoding and sorting take a fifth to a quarter each, and the dictionaries a sixth.
 
+A merge is bound by cache misses, not by instructions. Later trials, with 64 inputs of 39,000 rows:
+
+| Change | Effect | Kept |
+|---|---|---|
+| The union's hash table holds short strings itself | In cluster profiles, from 19% of a merge to 7% | Yes |
+| The batch holds only the selected rows of a round, and sort columns are decoded once | Medians of 61 alternating merges: 120 to 111 ns per row; 111 to 109 with inputs of 9,700 rows | Yes |
+| Prefetching the headers of all blocks of a column | 111 to 109 | No |
+| Rounds of one row group, to fit the L2 cache | No gain in two noisy runs | No |
+
+We had expected a quarter from the second change. The misses only moved to the next reader of the same bytes.
+
 ## Fewer merges
 
 With [shared tablets](shared-tablets.md), one merge of 64 load segments gives about 30 MB. Four things still caused a second pass or a copy:

@@ -33,3 +33,12 @@ Reading ahead and the separate threads were not measured by themselves.
 This is not the floor. On the same machine, a bare loop that writes and syncs each MiB costs 0.8 to 0.9 ms per MB, one
 that syncs every 8 MiB 0.5, and direct writes 0.2 to 0.3. Direct writes are the next step; the first query would then read
 the disk.
+
+## Direct reads
+
+Once merge results were written directly, their source read them back into the page cache for its peers. In a virtual machine, each
+new page is a fault on the host. Ranges are now read directly, aligned buffers are reused, and a direct write is not followed by a sync.
+In one profile each of 24 nodes, the source's reads fell from 0.81 to 0.20 ms per input MB, and the targets' writes stayed at 0.26 to 0.27.
+The cost is one disk read per peer instead of one for both.
+
+Direct writes of the segment log were not built. Its files are recycled, so their pages fault only once, and merges and queries read them soon.

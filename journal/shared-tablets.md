@@ -36,13 +36,24 @@ The row for tablet groups is `--buckets 8 --tablet-per-bucket`. That is their wh
 leading bucket column, the splits and the merged dictionaries; its lookup is therefore too slow, and its merges too
 costly by an estimated quarter. That design stays available as `"shared_tablets" = "false"`, because its lookups ask one node.
 
-**Ingest tablets were not built.** Their push and their first merge are those of the shared rows above. The shuffle then cuts each
-merged segment of 30 MB into one of 1 MB or 30 KB per bucket, and these need one or two more merges at 2 ms per input MB each. So
-they cannot be cheaper, and they need a commit that removes rows in one tablet and adds them to others.
-
 The layout and the [merged dictionaries](compaction.md#cheaper-merges) alone, with the old merge policy, gained only 1.2x on 6 nodes
 (81 against 67 MB per CPU-second; ranges 77-84 and 59-70 in three alternating runs). Rows were still rewritten 1.9 to 2.0 times. The rest
 came from [the policy](compaction.md#fewer-merges).
+
+## Ingest tablets
+
+The prototype is 0d8b17c1, removed in 75bcfd47. A push commits to one tablet. In place of that tablet's first merge, one replica sorts
+batches of 512 Ki rows by bucket, and commits them to a table with a tablet per bucket. It omits the atomic removal from the ingest
+tablet, and the query that reads both. Three alternating runs on 8 nodes and 32 vCPUs pushed 12.6 GB each into 32 buckets, after 4 GB of warm-up.
+
+| Design | MB per CPU-second | Push p99 ms | Rewrites |
+|---|---|---|---|
+| Shared tablets | 95, 107, 106 | 179, 175, 206 | 0.99, 1.00, 0.99 |
+| Ingest tablets | 68, 66, 71 | 364, 480, 589 | 2.00, 2.02, 1.98 |
+
+In every run, the two tables together had the same row count and sum. The shuffle cuts its rows into segments of a bucket each, which
+need another merge; with 1,024 buckets they would be 32 times smaller. The prototype sends each shuffle in one write, which
+probably explains its p99. Its queries were not timed, because it had lost on CPU time alone.
 
 ## Costs
 

@@ -49,3 +49,23 @@ Each commit ran once on 24 nodes with 1.5 GB heaps, on one machine of 32 vCPUs: 
 
 The gain is 2.8x, so **the target of 4x is missed.** Compilation still took about 54 CPU-seconds of the run of b982e40.
 The machine and the warm-up differ from those above, so the two tables are not comparable.
+
+## Compilation, and what remains
+
+Two profiles of 24 nodes with 32 buckets, in ms per input MB. Both include the compilation and the messages of the timed queries.
+
+| Input before the profile | Row path | Merges | Event loops | Copies | Log | HTTP | Collector | Compilers | Coordinators |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 10 GB, at 92f6d1f | 2.5 | 2.2 | 2.2 | 1.2 | 0.9 | 0.5 | 0.2 | 3.9 | 0.4 |
+| 90 GB, with direct reads and higher compile thresholds | 2.4 | 2.1 | 2.2 | 0.6 | 0.6 | 0.5 | 0.2 | 0.5 | 0.4 |
+
+After 10 GB a node has served only 33 pushes, so such a run mostly measures its warm-up: 80 MB per CPU-second against 114.
+No method has more than 5% of the second profile. Two thirds of the event loops' time is socket calls and their copies, for 0.8 MB
+between nodes per input MB. Considered and not built:
+
+| Idea | Estimate |
+|---|---|
+| Pooled native buffers from the socket to the disk | 4% |
+| Copying, hashing and scanning the input in one pass through the L2 cache | 2% |
+| A replica on the loader | 2%, with [skew](shared-tablets.md#what-failed-or-was-dropped) |
+| Concatenating row groups instead of merging them | A third, but a query for one store would read a block of every 4 MB of input |
