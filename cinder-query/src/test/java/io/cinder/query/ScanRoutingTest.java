@@ -18,11 +18,11 @@ class ScanRoutingTest {
     private static final String GROUPS_QUERY =
             "SELECT COUNT(*), SUM(s) FROM (SELECT id, SUM(id) AS s FROM t GROUP BY id) g";
     private static final String TOTALS = "4000|7998000";
-    private static final int NODE_COUNT = 16;
+    private static final int CLUSTER_SIZE = 32;
 
     /// The groups of all nodes exceed both limits, and those of four nodes neither.
     private static final RoutingConfig SMALL_BUFFER =
-            SimulatedQueryCluster.CONFIG.routing().withResultLimits(1_000, 30_000, 20_000);
+            SimulatedQueryCluster.CONFIG.routing().withResultLimits(800, 24_000, 12_000);
 
     @Test
     void sendsOnlyShadowScansToSlowNodeUntilItKeepsUp() {
@@ -78,9 +78,9 @@ class ScanRoutingTest {
         var cluster = new SimulatedQueryCluster(
                 seed,
                 new QueryConfig(1 << 26, 1 << 26, new ScanConfig(1 << 20, 100), SMALL_BUFFER),
-                Collections.nCopies(NODE_COUNT, 0));
+                Collections.nCopies(CLUSTER_SIZE, 0));
         cluster.tables.createTable(
-                "CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS " + NODE_COUNT);
+                "CREATE TABLE t (id INT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS " + CLUSTER_SIZE);
         cluster.tables.loadRows(
                 "t", LongStream.range(0, 4_000).mapToObj(List::of).toList());
         return cluster;

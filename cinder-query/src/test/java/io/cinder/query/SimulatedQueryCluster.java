@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Four simulated nodes with query engines. Queries go to the first.
+/// Simulated nodes with query engines, by default four. Queries go to the first.
 final class SimulatedQueryCluster {
     static final QueryConfig CONFIG = QueryConfig.forHeap(1 << 30);
 
@@ -49,7 +49,7 @@ final class SimulatedQueryCluster {
 
     SimulatedQueryCluster(long seed, QueryConfig config, List<Integer> clusterEpochs) {
         simulation = new Simulation(seed);
-        processes = IntStream.range(0, 4)
+        processes = IntStream.range(0, clusterEpochs.size())
                 .mapToObj(index -> simulation.addProcess("node-" + index))
                 .toList();
         tables = new InMemoryTables(

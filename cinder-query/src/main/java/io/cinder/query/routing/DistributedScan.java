@@ -91,7 +91,7 @@ public final class DistributedScan {
         this.memory = memory;
         this.cpuMeter = cpuMeter;
         this.fragment = fragment;
-        this.buffer = new ScanBuffer(config, fragment instanceof PlanNode.Aggregate, this::streamAttempts);
+        this.buffer = new ScanBuffer(config, fragment, this::streamAttempts);
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
 
@@ -257,7 +257,7 @@ public final class DistributedScan {
         }
         sendMissingAttempts();
         // The other nodes have about as much work, so they get twice this node's time.
-        scheduleHedge(getHedgeDelay().plusNanos(scheduler.getNanoTime() - startNanos));
+        scheduleHedge(getHedgeDelay().plusNanos(attempt.scan().getResponseTimeNanos()));
     }
 
     private void retryAttempt(ScanAttempt attempt, CinderException error) {
@@ -310,7 +310,7 @@ public final class DistributedScan {
                 .toList();
         if (hedgeable.isEmpty() || router.getHedgeBudget().tryTakeToken(refusalCount)) {
             sendAttempts(hedgeable, "hedge");
-            scheduleHedge(attempts.getPendingKeys().isEmpty() ? delay : delay.multipliedBy(2));
+            scheduleHedge(hedgeable.isEmpty() ? delay : delay.multipliedBy(2));
         } else {
             // Under overload every delay is long. A fixed interval would then exempt every scan from the budget.
             Duration interval = Comparators.max(config.hedgeDelay(), delay.dividedBy(REFUSALS_PER_DELAY));

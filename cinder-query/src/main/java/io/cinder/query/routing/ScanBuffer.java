@@ -1,5 +1,6 @@
 package io.cinder.query.routing;
 
+import io.cinder.query.plan.PlanNode;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +22,9 @@ final class ScanBuffer {
     private final SequencedMap<ScanAttempt, CompletableFuture<Void>> pausedAttempts = new LinkedHashMap<>();
 
     /// @param attempts those that are pending, or accepted and unread
-    ScanBuffer(RoutingConfig config, boolean isAggregate, Supplier<Stream<ScanAttempt>> attempts) {
+    ScanBuffer(RoutingConfig config, PlanNode fragment, Supplier<Stream<ScanAttempt>> attempts) {
         this.config = config;
-        this.isAggregate = isAggregate;
+        this.isAggregate = containsAggregate(fragment);
         this.attempts = attempts;
     }
 
@@ -66,6 +67,10 @@ final class ScanBuffer {
         while (!pausedAttempts.isEmpty() && hasCapacity()) {
             pausedAttempts.pollFirstEntry().getValue().complete(null);
         }
+    }
+
+    private static boolean containsAggregate(PlanNode node) {
+        return node instanceof PlanNode.Aggregate || node.getInputs().stream().anyMatch(ScanBuffer::containsAggregate);
     }
 
     private boolean hasCapacity() {
