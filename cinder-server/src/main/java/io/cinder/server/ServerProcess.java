@@ -133,6 +133,7 @@ final class ServerProcess {
                 options.dataDirectory);
         starter.startServices(process);
         LOG.info("Prefaulted heapBytes={}", HeapPrefaulter.prefaultHeap());
+        ClassArchiver.updateArchive();
         Uninterruptibles.awaitUninterruptibly(process.stopped);
     }
 
@@ -210,6 +211,8 @@ final class ServerProcess {
                 LOG.warn("A stop action failed", failure);
             }
         }
+        // The dump of a class archive must not outlive the process.
+        ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
         LOG.info("Stopped {}", options.name);
         stopped.countDown();
     }

@@ -2,11 +2,13 @@ package io.cinder.tools.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Splitter;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.client.Push;
 import io.cinder.core.runtime.system.DurableFiles;
 import io.cinder.tools.support.RemoteFileLoad;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,25 @@ final class ClassArchive {
         return clusterDirectory.resolve("node-classes.jsa");
     }
 
+    /// Returns the flags with which a node writes the archive after its first start. The JVM archives only jars.
+    static List<String> listFlags(Path clusterDirectory, String nodeName) {
+        if (!Splitter.on(File.pathSeparator)
+                .splitToStream(System.getProperty("java.class.path"))
+                .allMatch(entry -> entry.endsWith(".jar"))) {
+            return List.of();
+        }
+        return List.of(
+                "-XX:SharedArchiveFile=" + getPath(clusterDirectory),
+                "-XX:+VerifySharedSpaces",
+                "-Xlog:cds=off,aot=off",
+                "-XX:DumpLoadedClassList="
+                        + ProcessFiles.of(clusterDirectory, nodeName)
+                                .temporaryDirectory()
+                                .resolve("classes.list"));
+    }
+
+    /// Creates the archive before the first start, for nodes whose memory depends on it.
+    ///
     /// Runs loads and queries on two temporary nodes. The JVM of the first writes the archive when it exits.
     static void createArchive(Path clusterDirectory) throws IOException {
         var options = new ClusterOptions();

@@ -83,6 +83,7 @@ final class JvmOptions {
             // A starting node keeps all its compiler threads busy.
             flags.add("-XX:CICompilerCount=" + getProcessorShare(options));
             flags.add("--add-modules=jdk.incubator.vector");
+            flags.addAll(ClassArchive.listFlags(clusterDirectory, process.name()));
         }
         options.jvmOptions.forEach(flag -> flags.add(flag.replace("{name}", process.name())));
         return flags.stream().map(JvmOptions::formatLine).collect(Collectors.joining());

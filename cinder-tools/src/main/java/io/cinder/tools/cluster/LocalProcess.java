@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -227,7 +228,11 @@ public final class LocalProcess {
     }
 
     void requestKill() {
-        findHandle().ifPresent(ProcessHandle::destroyForcibly);
+        findHandle().ifPresent(handle -> {
+            List<ProcessHandle> children = handle.children().toList();
+            handle.destroyForcibly();
+            children.forEach(ProcessHandle::destroyForcibly);
+        });
     }
 
     void requestStop() {
