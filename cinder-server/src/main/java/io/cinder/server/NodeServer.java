@@ -117,19 +117,23 @@ public final class NodeServer {
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
     public static void run(NodeOptions options) throws IOException {
-        CompletableFuture<?> warmUp = options.warmUp ? startWarmUp() : CompletableFuture.allOf();
-        ServerProcess.run(options, process -> new NodeServer(process, options).startServices(warmUp));
+        var ready = new CompletableFuture<Void>();
+        CompletableFuture<?> warmUp = options.warmUp ? startWarmUp(ready) : CompletableFuture.allOf();
+        ServerProcess.run(options, process -> {
+            new NodeServer(process, options).startServices(warmUp);
+            ready.complete(null);
+        });
     }
 
-    /// Loads classes beside the recovery of the disks, and completes with that. The row path follows, because loads
-    /// have scalar kernels meanwhile.
-    private static CompletableFuture<?> startWarmUp() {
+    /// Loads classes beside the recovery of the disks, and completes with that. The row path follows `ready`, because
+    /// loads have scalar kernels meanwhile.
+    private static CompletableFuture<?> startWarmUp(CompletableFuture<?> ready) {
         Executor threads = Thread.ofPlatform().daemon().name("warm-up-", 1)::start;
         CompletableFuture<?> classes = CompletableFuture.allOf(
                 CompletableFuture.runAsync(DistributedQueryEngine::warmUp, threads),
                 CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses, threads));
         threads.execute(() -> VectorSupport.runWarmUp(() -> {
-            classes.join();
+            ready.join();
             RowPathWarmUp.compileKernels();
         }));
         return classes;
