@@ -12,6 +12,7 @@ import io.cinder.query.scan.ScanConfig;
 import io.cinder.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -96,7 +97,14 @@ class ScanFaultTest {
             for (Consumer<SimulatedProcess> fault :
                     List.<Consumer<SimulatedProcess>>of(SimulatedProcess::pause, SimulatedProcess::kill)) {
                 SimulatedQueryCluster cluster = createCluster(frameCount);
-                cluster.injectFaultAfterFrames(frameCount, fault);
+                SimulatedProcess node = cluster.processes.get(1);
+                var remainingCount = new AtomicInteger(frameCount);
+                cluster.simulation.getNetwork().setFrameFilter(frame -> {
+                    if (frame.source().equals(node.getAddress()) && remainingCount.decrementAndGet() == 0) {
+                        cluster.simulation.schedule(Duration.ZERO, () -> fault.accept(node));
+                    }
+                    return true;
+                });
                 assertThat(cluster.queryRows("SELECT id FROM t"))
                         .as("frameCount=%d", frameCount)
                         .hasSize(1000)

@@ -21,13 +21,11 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Simulated nodes with query engines, by default four. Queries go to the first.
+/// Four simulated nodes with query engines. Queries go to the first.
 final class SimulatedQueryCluster {
     static final QueryConfig CONFIG = QueryConfig.forHeap(1 << 30);
 
@@ -49,7 +47,7 @@ final class SimulatedQueryCluster {
 
     SimulatedQueryCluster(long seed, QueryConfig config, List<Integer> clusterEpochs) {
         simulation = new Simulation(seed);
-        processes = IntStream.range(0, clusterEpochs.size())
+        processes = IntStream.range(0, 4)
                 .mapToObj(index -> simulation.addProcess("node-" + index))
                 .toList();
         tables = new InMemoryTables(
@@ -106,18 +104,6 @@ final class SimulatedQueryCluster {
                 .filter(line -> line.contains("Gather table=db." + tableName + " "))
                 .map(line -> Long.parseLong(line.replaceAll(".*\\(rows=(\\d+) .*", "$1")))
                 .toList();
-    }
-
-    /// Applies `fault` to the second node once it has sent `frameCount` frames.
-    void injectFaultAfterFrames(int frameCount, Consumer<SimulatedProcess> fault) {
-        SimulatedProcess node = processes.get(1);
-        var remainingCount = new AtomicInteger(frameCount);
-        simulation.getNetwork().setFrameFilter(frame -> {
-            if (frame.source().equals(node.getAddress()) && remainingCount.decrementAndGet() == 0) {
-                simulation.schedule(Duration.ZERO, () -> fault.accept(node));
-            }
-            return true;
-        });
     }
 
     /// Lets time pass within tasks, which otherwise take none.

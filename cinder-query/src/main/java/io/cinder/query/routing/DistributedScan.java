@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /// reader. If even one tablet's result is too large to buffer, it is accepted early and streamed. Replicas order their
 /// rows differently, so a failure of that node fails the scan with a retryable error.
 public final class DistributedScan {
+    /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
+    /// reads.
+    private static final int MAX_READ_AHEAD_TABLET_COUNT = 4;
+
     /// While no node has answered, the scan is more likely large than stalled, so hedging waits this much longer.
     private static final int SILENT_HEDGE_FACTOR = 25;
 
@@ -60,7 +64,6 @@ public final class DistributedScan {
     private final PlanNode fragment;
     private final long deadlineNanos;
     private final HedgedAttempts<ScanAttempt> attempts;
-    private final ScanBuffer buffer;
     private final List<RemoteScan> shadowScans = new ArrayList<>();
     private final List<ScanAttempt> acceptedAttempts = new ArrayList<>();
     private final Queue<ScanAttempt> readableAttempts = new ArrayDeque<>();
@@ -91,7 +94,6 @@ public final class DistributedScan {
         this.memory = memory;
         this.cpuMeter = cpuMeter;
         this.fragment = fragment;
-        this.buffer = new ScanBuffer(config, fragment, this::streamAttempts);
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     }
 
@@ -158,7 +160,7 @@ public final class DistributedScan {
         if (failure != null) {
             return;
         }
-        int firstPageBytes = Math.ceilDiv(config.windowBytes(), isSplit ? ScanBuffer.MAX_READ_AHEAD_COUNT : nodeCount);
+        int firstPageBytes = Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount);
         var attempt = new ScanAttempt(createScan(nodeId, assigned, firstPageBytes), assigned);
         assigned.forEach(tablet -> tablet.addAttempt(attempt));
         router.countRequest(reason);
@@ -194,7 +196,7 @@ public final class DistributedScan {
                 .thenCompose(_ -> !attempt.scan().isComplete()
                                 && attempts.getPendingKeys().contains(attempt)
                                 && fitsBuffer(attempt)
-                        ? buffer.waitForCapacity(attempt).thenCompose(_ -> bufferPages(attempt))
+                        ? bufferPages(attempt)
                         : CompletableFuture.allOf());
     }
 
@@ -212,7 +214,10 @@ public final class DistributedScan {
 
     private boolean fitsBuffer(ScanAttempt attempt) {
         return isCombined()
-                ? !buffer.needsSplit()
+                ? streamAttempts()
+                                .mapToLong(other -> other.scan().getBufferedBytes())
+                                .sum()
+                        <= config.maxCombinedResultBytes()
                 : attempt.scan().getBufferedBytes() <= config.maxBufferedResultBytes();
     }
 
@@ -257,7 +262,7 @@ public final class DistributedScan {
         }
         sendMissingAttempts();
         // The other nodes have about as much work, so they get twice this node's time.
-        scheduleHedge(getHedgeDelay().plusNanos(attempt.scan().getResponseTimeNanos()));
+        scheduleHedge(getHedgeDelay().plusNanos(scheduler.getNanoTime() - startNanos));
     }
 
     private void retryAttempt(ScanAttempt attempt, CinderException error) {
@@ -277,14 +282,13 @@ public final class DistributedScan {
     }
 
     private void sendMissingAttempts() {
-        buffer.resumeAttempts();
         List<ScanTablet> missing =
                 tablets.stream().filter(ScanTablet::needsAttempt).toList();
         if (isSplit) {
             int requestedCount = unreadTabletCount - missing.size();
             sendAttempts(
                     missing.subList(
-                            0, Math.clamp(ScanBuffer.MAX_READ_AHEAD_COUNT - (long) requestedCount, 0, missing.size())),
+                            0, Math.clamp(MAX_READ_AHEAD_TABLET_COUNT - (long) requestedCount, 0, missing.size())),
                     "split");
         } else {
             sendAttempts(missing, "retry");
@@ -305,12 +309,11 @@ public final class DistributedScan {
     }
 
     private void sendHedges(Duration delay, int refusalCount) {
-        List<ScanTablet> hedgeable = tablets.stream()
-                .filter(tablet -> tablet.canHedge(buffer::isPaused))
-                .toList();
+        List<ScanTablet> hedgeable =
+                tablets.stream().filter(ScanTablet::canHedge).toList();
         if (hedgeable.isEmpty() || router.getHedgeBudget().tryTakeToken(refusalCount)) {
             sendAttempts(hedgeable, "hedge");
-            scheduleHedge(hedgeable.isEmpty() ? delay : delay.multipliedBy(2));
+            scheduleHedge(attempts.getPendingKeys().isEmpty() ? delay : delay.multipliedBy(2));
         } else {
             // Under overload every delay is long. A fixed interval would then exempt every scan from the budget.
             Duration interval = Comparators.max(config.hedgeDelay(), delay.dividedBy(REFUSALS_PER_DELAY));
@@ -321,7 +324,6 @@ public final class DistributedScan {
     private void removePending(ScanAttempt attempt) {
         attempt.tablets().forEach(tablet -> tablet.removeAttempt(attempt));
         attempts.discardAttempt(attempt);
-        buffer.removeAttempt(attempt);
     }
 
     private void discardAttempt(ScanAttempt attempt) {
@@ -370,7 +372,10 @@ public final class DistributedScan {
 
     private void updateMemoryUsage() {
         try {
-            memory.setSizeBytes(readerBytes + buffer.getReservedBytes());
+            memory.setSizeBytes(readerBytes
+                    + streamAttempts()
+                            .mapToLong(attempt -> attempt.scan().getReservedBytes())
+                            .sum());
         } catch (CinderException exceeded) {
             failScan(exceeded);
         }

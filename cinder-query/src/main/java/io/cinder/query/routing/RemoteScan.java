@@ -37,8 +37,6 @@ final class RemoteScan {
     private @Nullable Request<Page> nextRequest;
 
     private int nextPageBytes;
-    private long requestNanos;
-    private long responseTimeNanos;
     private Cancellable renewalTimer = () -> {};
     private boolean isClosed;
 
@@ -61,11 +59,6 @@ final class RemoteScan {
         return startNanos;
     }
 
-    /// Returns the time in which the received pages were awaited, without the pauses between their requests.
-    long getResponseTimeNanos() {
-        return responseTimeNanos;
-    }
-
     long getBufferedBytes() {
         return bufferedBytes;
     }
@@ -86,19 +79,13 @@ final class RemoteScan {
 
     /// Returns the next page, which the caller passes to [#addPage].
     CompletableFuture<Page> requestPage() {
-        requestNanos = scheduler.getNanoTime();
-        return sendRequest();
-    }
-
-    private CompletableFuture<Page> sendRequest() {
         long sentNanos = scheduler.getNanoTime();
         return router.requestPage(nodeId, requireNonNull(nextRequest), RESEND_INTERVAL)
                 .exceptionallyCompose(
-                        error -> shouldResend(sentNanos) ? sendRequest() : CompletableFuture.failedFuture(error));
+                        error -> shouldResend(sentNanos) ? requestPage() : CompletableFuture.failedFuture(error));
     }
 
     void addPage(Page page) {
-        responseTimeNanos += scheduler.getNanoTime() - requestNanos;
         batches.addAll(page.batches());
         statistics = page.statistics();
         bufferedBytes += page.getSizeBytes();

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /// The attempts of one tablet in a [DistributedScan], which decide its next replica. Event loop.
 final class ScanTablet {
@@ -81,9 +80,8 @@ final class ScanTablet {
         return !isAccepted && pendingAttempts.isEmpty();
     }
 
-    boolean canHedge(Predicate<ScanAttempt> isPaused) {
+    boolean canHedge() {
         return !pendingAttempts.isEmpty()
-                && pendingAttempts.stream().noneMatch(isPaused)
                 && pendingAttempts.size() < target.nodeIds().size();
     }
 
