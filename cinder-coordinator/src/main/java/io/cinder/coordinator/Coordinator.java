@@ -109,8 +109,7 @@ public final class Coordinator {
                 relayed -> CompletableFuture.completedFuture(
                         getLeaderTerm().recordHeartbeat(relayed.heartbeat(), relayed.relay())));
         rpc.registerRelay(new LeaderRelay(environment.scheduler(), rpc, replicatedLog)::relayRequest);
-        registerLeaderRead(
-                GetClusterStatus.class, (term, _) -> new GetClusterStatus.Response(name, term.describeNodes()));
+        registerLeaderRead(GetClusterStatus.class, (term, _) -> describeCluster(term));
         registerLeaderRead(CountTabletsAtRisk.class, (term, request) -> term.countTabletsAtRisk(request.nodeNames()));
         registerLeaderRead(
                 ReadTableSizes.class, (term, _) -> term.createSizeReader().readTableSizes());
@@ -136,6 +135,12 @@ public final class Coordinator {
                 type,
                 request ->
                         requireNonNull(log).confirmLeadership().thenApply(_ -> reader.apply(getLeaderTerm(), request)));
+    }
+
+    private GetClusterStatus.Response describeCluster(LeaderTerm term) {
+        List<GetClusterStatus.NodeStatus> nodes = term.describeNodes();
+        return new GetClusterStatus.Response(
+                name, nodes, term.computeAvailability(nodes), metrics.readCommitTotals(term.getStartLogTimeMillis()));
     }
 
     private LeaderTerm getLeaderTerm() {

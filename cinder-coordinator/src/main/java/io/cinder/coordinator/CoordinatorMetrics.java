@@ -2,6 +2,7 @@ package io.cinder.coordinator;
 
 import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.TransactionRecord;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -20,6 +21,7 @@ final class CoordinatorMetrics {
     private final CounterDataPoint committedTransactions;
     private final CounterDataPoint abortedTransactions;
     private final Gauge laggingReplicas;
+    private LoadCounters committedCounters = LoadCounters.ZERO;
 
     CoordinatorMetrics(PrometheusRegistry registry) {
         this.registry = registry;
@@ -72,7 +74,20 @@ final class CoordinatorMetrics {
     }
 
     void countClosedTransaction(TransactionRecord record) {
-        (record.status() instanceof TransactionRecord.Committed ? committedTransactions : abortedTransactions).inc();
+        if (record.status() instanceof TransactionRecord.Committed committed) {
+            committedTransactions.inc();
+            committedCounters = committedCounters.plus(committed.counters());
+        } else {
+            abortedTransactions.inc();
+        }
+    }
+
+    GetClusterStatus.CommitTotals readCommitTotals(long termStartMillis) {
+        return new GetClusterStatus.CommitTotals(
+                termStartMillis,
+                committedTransactions.getLongValue(),
+                committedCounters.loadedRowCount(),
+                committedCounters.inputBytes());
     }
 
     void updateGauges(ClusterState state, List<GetClusterStatus.NodeStatus> nodes) {

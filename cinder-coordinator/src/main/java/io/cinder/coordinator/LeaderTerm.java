@@ -13,8 +13,10 @@ import io.cinder.coordinator.machine.LogTimeRecorder;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LivenessMonitor;
+import io.cinder.coordinator.node.NodeReport;
 import io.cinder.coordinator.placement.SizeReader;
 import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.publish.AvailabilityCalculator;
 import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
 import io.cinder.coordinator.replication.MovePlan;
@@ -64,6 +66,7 @@ final class LeaderTerm {
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
     private final TaskAssigner routineTasks;
+    private final long startLogTimeMillis;
     private boolean ended;
 
     LeaderTerm(
@@ -88,6 +91,7 @@ final class LeaderTerm {
         this.fileLoadScheduler =
                 new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
         state.backups().registerDrivers(fileLoadScheduler);
+        this.startLogTimeMillis = batcher.getLogTimeMillis();
         this.routineTasks = new TaskAssigner(state.routineLoads(), state.nodes(), batcher.getLogTimeMillis());
     }
 
@@ -176,6 +180,19 @@ final class LeaderTerm {
         return state.nodes().getNodes().stream()
                 .map(node -> calculator.describeNode(node, logTimeMillis))
                 .toList();
+    }
+
+    long getStartLogTimeMillis() {
+        return startLogTimeMillis;
+    }
+
+    /// Returns null while a node may be silent only because it has not yet found this leader.
+    GetClusterStatus.@Nullable Availability computeAvailability(List<GetClusterStatus.NodeStatus> statuses) {
+        if (batcher.getLogTimeMillis() - startLogTimeMillis <= NodeReport.MAX_HEARTBEAT_AGE_MILLIS) {
+            return null;
+        }
+        return new AvailabilityCalculator(state.catalog(), state.nodes(), state.tablets(), heartbeats, statuses)
+                .computeAvailability();
     }
 
     CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {

@@ -33,7 +33,8 @@ class SlowLeaderTest {
         leader.getRpc().registerHandler(ProbeLeader.class, _ -> answerSlowly(Empty.INSTANCE));
         leader.getRpc()
                 .registerHandler(
-                        GetClusterStatus.class, _ -> answerSlowly(new GetClusterStatus.Response("leader", List.of())));
+                        GetClusterStatus.class,
+                        _ -> answerSlowly(new GetClusterStatus.Response("leader", List.of(), null, null)));
         follower.getRpc().registerHandler(ProbeLeader.class, _ -> {
             requestCount++;
             throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator 'follower' is not the leader");

@@ -3,10 +3,16 @@ package io.cinder.server;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.GetClusterStatus.Availability;
+import io.cinder.protocol.membership.GetClusterStatus.CommitTotals;
+import io.cinder.protocol.membership.GetClusterStatus.DegradedTable;
 import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
+import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.ResponseStream;
 import io.cinder.server.http.Router;
@@ -22,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// `/health`, `/metrics` and `/api/cluster`, which both kinds of process serve. Thread-safe.
 final class StatusRoutes {
@@ -35,7 +42,17 @@ final class StatusRoutes {
     private final PrometheusRegistry registry;
     private final Supplier<CompletableFuture<Optional<String>>> readinessCheck;
 
-    record ClusterView(String leader, List<NodeView> nodes, int laggingReplicaCount, int maxSegmentsPerReplica) {}
+    /// @param degradedTables those on which the user has a privilege; null if the leader cannot tell
+    record ClusterView(
+            String leader,
+            List<NodeView> nodes,
+            int laggingReplicaCount,
+            int maxSegmentsPerReplica,
+            List<CoordinatorView> coordinators,
+            @Nullable List<DegradedTable> degradedTables,
+            @Nullable CommitTotals commits) {}
+
+    record CoordinatorView(String name, String state) {}
 
     record NodeView(
             String name,
@@ -79,9 +96,8 @@ final class StatusRoutes {
     }
 
     private void sendClusterStatus(HttpExchange exchange) {
-        GetClusterStatus.Response status = Futures.callOnEventLoop(
-                        scheduler, () -> coordinator.call(new GetClusterStatus(), STATUS_TIMEOUT))
-                .join();
+        CompletableFuture<ListCoordinators.Response> members = callLeader(new ListCoordinators());
+        GetClusterStatus.Response status = callLeader(new GetClusterStatus()).join();
         List<NodeView> nodes = status.nodes().stream()
                 .map(StatusRoutes::describeNode)
                 .sorted(Comparator.comparing(NodeView::name))
@@ -95,7 +111,26 @@ final class StatusRoutes {
                         nodes.stream()
                                 .mapToInt(NodeView::maxSegmentsPerReplica)
                                 .max()
-                                .orElse(0)));
+                                .orElse(0),
+                        members.join().coordinators().stream()
+                                .map(member -> new CoordinatorView(
+                                        member.name(), member.responsive() ? "ALIVE" : "UNRESPONSIVE"))
+                                .toList(),
+                        selectVisibleTables(status.availability(), exchange.getAccount()),
+                        status.commits()));
+    }
+
+    private <R> CompletableFuture<R> callLeader(LeaderRequest<R> request) {
+        return Futures.callOnEventLoop(scheduler, () -> coordinator.call(request, STATUS_TIMEOUT));
+    }
+
+    private static @Nullable List<DegradedTable> selectVisibleTables(
+            @Nullable Availability availability, UserAccount account) {
+        return availability == null
+                ? null
+                : availability.degradedTables().stream()
+                        .filter(table -> account.hasAnyPrivilege(table.database(), table.table()))
+                        .toList();
     }
 
     /// The replicated state stays `ALIVE` for a while after heartbeats stop, so that a restart moves no replicas.

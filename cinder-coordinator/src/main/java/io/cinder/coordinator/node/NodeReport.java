@@ -45,6 +45,11 @@ public final class NodeReport {
         return Collections.unmodifiableSet(contiguousVersionsWithGap.keySet());
     }
 
+    /// Returns whether [#getTabletIdsWithGap] reflects the log through `logIndex`.
+    public boolean knowsGapsThrough(long logIndex) {
+        return gapsComplete && heartbeat.durableIndex() >= logIndex;
+    }
+
     public boolean hasAllSizes() {
         return heartbeat.sizes() != null && heartbeat.sizes().fullReportSequenceNumber() >= firstSequenceNumber;
     }
@@ -70,8 +75,7 @@ public final class NodeReport {
     }
 
     boolean holdsVersions(TabletId tabletId, long version, long logIndex) {
-        return gapsComplete
-                && heartbeat.durableIndex() >= logIndex
+        return knowsGapsThrough(logIndex)
                 && contiguousVersionsWithGap.getOrDefault(tabletId, Long.MAX_VALUE) >= version;
     }
 

@@ -7,8 +7,17 @@ import java.util.List;
 
 /// Serves the console's files. They hold no data, so they are public; the page sends credentials with each API call.
 public final class ConsoleRoutes {
-    private static final List<String> SCRIPT_NAMES =
-            List.of("api.js", "chart.js", "dom.js", "labels.js", "main.js", "overview.js", "rates.js");
+    private static final List<String> SCRIPT_NAMES = List.of(
+            "api.js",
+            "chart.js",
+            "dom.js",
+            "health.js",
+            "labels.js",
+            "listings.js",
+            "main.js",
+            "overview.js",
+            "rates.js",
+            "sql.js");
     /// Requiring Trusted Types without defining a policy makes every assignment of markup to the DOM fail.
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "

@@ -35,8 +35,10 @@ public final class DorisTransactionRoutes {
         Label label = Label.parse(exchange.findQueryParameter("label")
                 .orElseThrow(() ->
                         new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
-        LabelState state = gateway.readLabelState(exchange.getAccount(), exchange.getPathParameter("database"), label);
-        exchange.sendJson(200, PushResponses.formatLabelState(state));
+        String databaseName = exchange.getPathParameter("database");
+        LabelState state = gateway.readLabelState(exchange.getAccount(), databaseName, label);
+        boolean dataRemoved = state == LabelState.VISIBLE && gateway.isDataRemoved(databaseName, label);
+        exchange.sendJson(200, PushResponses.formatLabelState(state, dataRemoved));
     }
 
     private void runOperation(HttpExchange exchange) {

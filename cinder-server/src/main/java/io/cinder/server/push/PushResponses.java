@@ -78,13 +78,16 @@ final class PushResponses {
     }
 
     /// Doris clients read `data`, and StarRocks clients read `state`.
-    static Map<String, Object> formatLabelState(LabelState state) {
+    static Map<String, Object> formatLabelState(LabelState state, boolean dataRemoved) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("code", 0);
         fields.put("msg", "success");
         fields.put("status", "OK");
         fields.put("state", state);
         fields.put("data", getDorisName(state));
+        if (dataRemoved) {
+            fields.put("dataRemoved", true);
+        }
         return fields;
     }
 

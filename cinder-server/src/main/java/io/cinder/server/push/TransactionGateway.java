@@ -11,8 +11,11 @@ import io.cinder.load.push.PushRequest;
 import io.cinder.load.transaction.ReusedLabelFence;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.load.transaction.TwoPhaseTransactions;
+import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.TransactionSelector;
@@ -30,13 +33,17 @@ import org.jspecify.annotations.Nullable;
 /// Runs the steps of two-phase transactions for HTTP handlers, and checks their privileges. Thread-safe; its methods
 /// block unless they return a future.
 public final class TransactionGateway {
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(30);
+
     private final Scheduler scheduler;
     private final MetadataClient metadata;
+    private final CoordinatorClient coordinator;
     private final TwoPhaseTransactions transactions;
 
     public TransactionGateway(Loader loader) {
         this.scheduler = loader.node().environment().scheduler();
         this.metadata = loader.node().metadata();
+        this.coordinator = loader.node().coordinator();
         this.transactions = loader.transactions().getTwoPhaseTransactions();
     }
 
@@ -106,6 +113,15 @@ public final class TransactionGateway {
             }
             return LabelState.UNKNOWN;
         }
+    }
+
+    /// Returns [CommittedLoad#dataRemoved] of a label that [#readLabelState] has reported as `VISIBLE`.
+    boolean isDataRemoved(String databaseName, Label label) {
+        var request = new GetLabelState(
+                metadata.getCachedCatalog().getDatabase(databaseName).id(), label);
+        CommittedLoad load =
+                awaitStep(() -> coordinator.call(request, LOOKUP_TIMEOUT)).load();
+        return load != null && load.dataRemoved();
     }
 
     TransactionStatus prepareTransaction(TransactionStatus status, Duration timeout) {

@@ -3,16 +3,40 @@
 /** The most rows that the page requests, because it renders all of them. */
 export const MAX_ROW_COUNT = 1000;
 
-let authorization = '';
+const DEFAULT_TIMEOUT_MILLIS = 15000;
+const SIGN_OUT_REASON_KEY = 'signOutReason';
 
-export function setCredentials(user, password) {
+let authorization = '';
+let signedIn = false;
+
+export async function signIn(user, password) {
   const bytes = new TextEncoder().encode(`${user}:${password}`);
   authorization = `Basic ${btoa(String.fromCharCode(...bytes))}`;
+  // This route needs no coordinator, so an operator can sign in during an outage.
+  await fetchJson('/api/push_statistics');
+  signedIn = true;
+}
+
+/** Reloads the page, which ends all requests and discards the credentials and all results. */
+export function signOut(reason) {
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+  location.reload();
+}
+
+export function takeSignOutReason() {
+  const reason = sessionStorage.getItem(SIGN_OUT_REASON_KEY);
+  sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
+  return reason;
 }
 
 export async function fetchJson(target, options = {}) {
+  const signal = options.signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MILLIS);
   // 'omit' keeps the browser from showing its own password dialog after a 401.
-  const response = await fetch(target, { ...options, credentials: 'omit', headers: { authorization } });
+  const response = await fetch(target, { ...options, signal, credentials: 'omit', headers: { authorization } })
+    .catch(() => Promise.reject(new Error(`The node at ${location.host} does not answer`)));
+  if (response.status === 401 && signedIn) {
+    signOut('The password has changed, or the user no longer exists.');
+  }
   const body = JSON.parse(await response.text(), keepLargeInteger);
   if (!response.ok) {
     throw new Error(body.error.message);
@@ -20,9 +44,9 @@ export async function fetchJson(target, options = {}) {
   return body;
 }
 
-export function executeSql(database, sql) {
+export function executeSql(database, sql, signal) {
   const parameters = new URLSearchParams({ database, sql_select_limit: MAX_ROW_COUNT });
-  return fetchJson(`/api/sql?${parameters}`, { method: 'POST', body: sql });
+  return fetchJson(`/api/sql?${parameters}`, { method: 'POST', body: sql, signal });
 }
 
 /** Returns each row as an object keyed by column name. */
@@ -33,6 +57,11 @@ export async function queryObjects(database, sql) {
 
 export function quoteString(text) {
   return `'${text.replaceAll('\\', '\\\\').replaceAll("'", "''")}'`;
+}
+
+/** Returns the LIKE pattern for values that start with `prefix`. */
+export function formatPrefixPattern(prefix) {
+  return quoteString(`${prefix.replace(/[\\%_]/g, '\\$&')}%`);
 }
 
 /** A BIGINT beyond 2^53 stays text, because a JavaScript number would round it. */

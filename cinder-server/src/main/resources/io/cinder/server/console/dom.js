@@ -1,8 +1,12 @@
 // Builds elements. Strings only ever become text nodes, so values from the cluster cannot inject markup.
 
-const SUCCESS_STATES = ['ALIVE', 'VISIBLE', 'LOADED', 'FINISHED', 'RUNNING'];
+const SUCCESS_STATES = ['ALIVE', 'VISIBLE', 'COMMITTED', 'LOADED', 'FINISHED', 'RUNNING'];
 const NEUTRAL_STATES = ['DUPLICATE', 'LOADING', 'PREPARE', 'PREPARED'];
 const FAILURE_STATES = ['DEAD', 'ABORTED', 'CANCELLED', 'LABEL_CONFLICT'];
+/** Longer cells wrap. Shorter ones, such as times and numbers, stay on one line. */
+const MAX_UNWRAPPED_LENGTH = 30;
+
+const latestContentById = new Map();
 
 export function getElement(id) {
   return document.getElementById(id);
@@ -32,18 +36,39 @@ export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) {
     return createNote(emptyText);
   }
-  const createRow = (tagName, cells) =>
-    createElement('tr', '', ...cells.map((cell) => createElement(tagName, cell === null ? 'note' : '', cell ?? 'NULL')));
+  const createRow = (tagName, cells) => createElement('tr', '', ...cells.map((cell) => createCell(tagName, cell)));
   return createElement('table', '', createRow('th', headings), ...rows.map((row) => createRow('td', row)));
 }
 
-/** Replaces the content of an element with the elements that `createContent` yields, or with its error. */
-export async function renderContent(id, createContent) {
-  try {
-    getElement(id).replaceChildren(...(await createContent()));
-  } catch (error) {
-    getElement(id).replaceChildren(createElement('p', 'error', error.message));
+function createCell(tagName, content) {
+  const cell = createElement(tagName, content === null ? 'note' : '', content ?? 'NULL');
+  cell.classList.toggle('wrapped', cell.textContent.length > MAX_UNWRAPPED_LENGTH);
+  return cell;
+}
+
+/** Leaves equal content in place, so that a refresh keeps the user's selection. */
+export function setContent(id, elements) {
+  const container = getElement(id);
+  const { childNodes } = container;
+  if (elements.length !== childNodes.length || elements.some((next, index) => !next.isEqualNode(childNodes[index]))) {
+    container.replaceChildren(...elements);
   }
+}
+
+/** Shows the elements that `createContent` yields, or its error, unless a later call for `id` has started. */
+export async function renderContent(id, createContent) {
+  const content = Promise.resolve().then(createContent).catch((error) => [createElement('p', 'error', error.message)]);
+  latestContentById.set(id, content);
+  const elements = await content;
+  if (latestContentById.get(id) === content) {
+    setContent(id, elements);
+  }
+}
+
+export function formatBytes(byteCount) {
+  const units = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
+  const exponent = Math.max(0, units.findLastIndex((_, index) => byteCount >= 1000 ** index));
+  return `${formatNumber(byteCount / 1000 ** exponent)} ${units[exponent]}`;
 }
 
 export function formatNumber(value) {

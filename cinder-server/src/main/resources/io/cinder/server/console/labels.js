@@ -1,10 +1,13 @@
 // Answers "what happened to this label?" from the label's state, its attempts and its rejected rows.
 
 import { fetchJson, queryObjects, quoteString } from './api.js';
-import { createBadge, createElement, createNote, createTable, formatNumber } from './dom.js';
+import { createBadge, createElement, createNote, createTable } from './dom.js';
+import { createAttemptTable } from './listings.js';
 
 const EXPLANATIONS = {
   VISIBLE: 'The batch is committed. A retry cannot load it again.',
+  'DATA REMOVED': 'The batch was committed. Since then it was reverted, or its table was truncated or lost a partition, '
+    + 'so its rows may be gone. A retry loads nothing: use a new label to load it again.',
   PREPARE: 'An attempt is running. None of its rows is visible yet.',
   PREPARED: 'The rows are stored, and wait for their client to commit.',
   ABORTED: 'No attempt has committed. The label is free, so the batch can be sent again.',
@@ -13,30 +16,18 @@ const EXPLANATIONS = {
 
 export async function describeLabel(database, label) {
   const formatTarget = (name) => `/api/${encodeURIComponent(database)}/${name}?${new URLSearchParams({ label })}`;
-  const { state } = await fetchJson(formatTarget('get_load_state'));
+  const { state, dataRemoved } = await fetchJson(formatTarget('get_load_state'));
   const [attempts, rejections] = await Promise.all([
     queryObjects(database, `
       SELECT * FROM information_schema.loads
       WHERE label = ${quoteString(label)} AND db_name = ${quoteString(database)} ORDER BY txn_id DESC`),
     fetchJson(formatTarget('rejected_rows')),
   ]);
-  const headings = ['Transaction', 'State', 'Table', 'User', 'Node', 'Began (UTC)', 'Result'];
+  const shownState = dataRemoved ? 'DATA REMOVED' : state;
   return [
-    createElement('p', '', createBadge(state), ' ', EXPLANATIONS[state] ?? ''),
-    createTable(headings, attempts.map(formatAttempt), 'The load history has no attempt with this label.'),
+    createElement('p', '', createBadge(shownState), ' ', EXPLANATIONS[shownState] ?? ''),
+    createAttemptTable(attempts, 'The load history has no attempt with this label.'),
     ...describeRejections(rejections),
-  ];
-}
-
-function formatAttempt(attempt) {
-  return [
-    attempt.TXN_ID,
-    createBadge(attempt.STATE),
-    attempt.TABLE_NAME,
-    attempt.USER_NAME,
-    attempt.NODE_NAME,
-    attempt.BEGIN_TIME.split('.')[0],
-    attempt.LOADED_ROWS === null ? (attempt.ERROR_MSG ?? '') : `${formatNumber(attempt.LOADED_ROWS)} rows`,
   ];
 }
 

@@ -1,50 +1,103 @@
 // Connects the forms, and refreshes the page while a user is signed in.
 
-import { executeSql, fetchJson, MAX_ROW_COUNT, setCredentials } from './api.js';
-import { createNote, createTable, formatNumber, getElement, renderContent } from './dom.js';
+import { executeSql, fetchJson, signIn, signOut, takeSignOutReason } from './api.js';
+import { createNote, getElement, renderContent, setContent } from './dom.js';
+import { showHealth, showOutage } from './health.js';
 import { describeLabel } from './labels.js';
-import { refreshCluster, refreshJobs } from './overview.js';
-import { refreshRates } from './rates.js';
+import { listFileLoads, listLoads, listRoutineLoads, listTables } from './listings.js';
+import { showCluster } from './overview.js';
+import { plotCommits, plotPushes } from './rates.js';
+import { submitStatement } from './sql.js';
 
-const REFRESH_INTERVAL_MILLIS = 2000;
+const STATUS_INTERVAL_MILLIS = 2000;
+/** Outlasts an election. With the interval, it bounds the time for which the page can miss an outage. */
+const STATUS_WARNING_MILLIS = 2000;
+const LISTING_INTERVAL_MILLIS = 5000;
+const POLLED_ATTEMPT_COUNT = 1000;
+const SEARCHED_ATTEMPT_COUNT = 200000;
+
 const databaseSelect = getElement('database');
+let searchedLabel = '';
+let scanLimit = POLLED_ATTEMPT_COUNT;
 
-/** The last statement that made a change, with its result, until the user edits the text. */
-let completedWrite = null;
+/** What depends on the selected database, by element ID. */
+const LISTINGS = {
+  'tables': (database) => listTables(database, getText('table-prefix')),
+  'loads': (database) =>
+    listLoads(database, { prefix: getText('load-prefix'), failedOnly: getElement('failed-only').checked, scanLimit }),
+  'label-result': (database) => (searchedLabel === '' ? [] : describeLabel(database, searchedLabel)),
+  'file-loads': listFileLoads,
+  'routine-loads': listRoutineLoads,
+};
 
-/** Ignores a submission while the previous one runs. */
-function handleForm(formId, resultId, createContent) {
-  let running = false;
-  getElement(formId).addEventListener('submit', async (event) => {
-    event.preventDefault();
-    if (!running) {
-      running = true;
-      getElement(resultId).replaceChildren(createNote('Waiting for the server…'));
-      await renderContent(resultId, createContent);
-      running = false;
-    }
-  });
+function getText(id) {
+  return getElement(id).value.trim();
 }
 
-async function signIn() {
-  setCredentials(getElement('user').value, getElement('password').value);
-  await fetchJson('/api/push_statistics');
-  getElement('login-form').hidden = true;
-  getElement('console').hidden = false;
-  getElement('database-field').hidden = false;
-  refreshPage();
+async function openConsole() {
+  await signIn(getElement('user').value, getElement('password').value);
+  // The form can be submitted twice before the first response.
+  if (!getElement('login-form').hidden) {
+    getElement('login-form').hidden = true;
+    getElement('login-form').reset();
+    getElement('console').hidden = false;
+    getElement('session').hidden = false;
+    startPolling(refreshStatus, STATUS_INTERVAL_MILLIS);
+    startPolling(refreshPushes, STATUS_INTERVAL_MILLIS);
+    startPolling(refreshListings, LISTING_INTERVAL_MILLIS);
+  }
   return [];
 }
 
-async function refreshPage() {
-  const outcomes = await Promise.allSettled([
-    refreshCluster(),
-    refreshRates(),
-    refreshDatabases().then(() => refreshJobs(databaseSelect.value)),
-  ]);
-  const failure = outcomes.find((outcome) => outcome.status === 'rejected');
-  getElement('refresh-error').textContent = failure ? `The figures are outdated: ${failure.reason.message}` : '';
-  setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
+function startPolling(refresh, intervalMillis) {
+  refresh().finally(() => setTimeout(startPolling, intervalMillis, refresh, intervalMillis));
+}
+
+async function refreshStatus() {
+  const timer = setTimeout(showOutage, STATUS_WARNING_MILLIS, 'This node or the coordinator leader does not answer');
+  try {
+    const status = await fetchJson('/api/cluster');
+    showHealth(status);
+    showCluster(status);
+    plotCommits(status.commits ?? null);
+  } catch (error) {
+    showOutage(error.message);
+    plotCommits(null);
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** A failure leaves a gap in the plot, and `refreshStatus` reports its cause. */
+async function refreshPushes() {
+  plotPushes(await fetchJson('/api/push_statistics').then((body) => body.responsesByNodeName, () => ({})));
+}
+
+/** Sends one request at a time: a browser has six connections to a host, and the status must not wait for one. */
+async function refreshListings() {
+  await renderContent('database-error', () => refreshDatabases().then(() => []));
+  for (const id of Object.keys(LISTINGS)) {
+    // A search of older attempts is too costly to repeat.
+    if (id !== 'loads' || scanLimit === POLLED_ATTEMPT_COUNT) {
+      await refreshListing(id);
+    }
+  }
+}
+
+function refreshListing(id) {
+  const database = databaseSelect.value;
+  return renderContent(id, () => (database === '' ? [createNote('No database is selected.')] : LISTINGS[id](database)));
+}
+
+/** Removes the answer for the previous input at once. */
+function reloadListing(id) {
+  setContent(id, [createNote('Waiting for the server…')]);
+  refreshListing(id);
+}
+
+function searchLoads(attemptCount) {
+  scanLimit = attemptCount;
+  reloadListing('loads');
 }
 
 /** Replaces the options only when they differ, because that closes an open list. */
@@ -60,36 +113,25 @@ async function refreshDatabases() {
   }
 }
 
-/** Does not repeat a change, because an INSERT can finish between the two clicks of a double click. */
-async function runStatement() {
-  const database = databaseSelect.value;
-  const sql = getElement('sql').value;
-  if (completedWrite?.database === database && completedWrite.sql === sql) {
-    return [completedWrite.note, createNote('This statement has already run. Edit it to run it again.')];
-  }
-  const startMillis = performance.now();
-  const { columns, rows, affectedRows, message } = await executeSql(database, sql);
-  const duration = `${formatNumber(performance.now() - startMillis)} ms`;
-  if (columns.length === 0) {
-    const note = createNote(`${formatNumber(affectedRows)} rows affected in ${duration}. ${message ?? ''}`);
-    completedWrite = { database, sql, note };
-    return [note];
-  }
-  const limitNote = rows.length === MAX_ROW_COUNT ? ', the most that the console shows' : '';
-  return [
-    createNote(`${formatNumber(rows.length)} rows in ${duration}${limitNote}`),
-    createTable(columns.map((column) => column.name), rows, ''),
-  ];
+function handleSubmit(formId, listener) {
+  getElement(formId).addEventListener('submit', (event) => {
+    event.preventDefault();
+    listener();
+  });
 }
 
-handleForm('login-form', 'login-error', signIn);
-handleForm('label-form', 'label-result', () => describeLabel(databaseSelect.value, getElement('label').value.trim()));
-handleForm('sql-form', 'sql-result', runStatement);
-getElement('sql').addEventListener('input', () => {
-  completedWrite = null;
+getElement('login-error').textContent = takeSignOutReason();
+handleSubmit('login-form', () => renderContent('login-error', openConsole));
+handleSubmit('load-form', () => searchLoads(SEARCHED_ATTEMPT_COUNT));
+handleSubmit('label-form', () => {
+  searchedLabel = getText('label');
+  reloadListing('label-result');
 });
-getElement('sql').addEventListener('keydown', (event) => {
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
-    getElement('sql-form').requestSubmit();
-  }
+handleSubmit('sql-form', () => submitStatement(databaseSelect.value).then(refreshListings));
+getElement('sign-out').addEventListener('click', () => signOut(''));
+getElement('table-prefix').addEventListener('input', () => reloadListing('tables'));
+getElement('load-form').addEventListener('input', () => searchLoads(POLLED_ATTEMPT_COUNT));
+databaseSelect.addEventListener('change', () => {
+  scanLimit = POLLED_ATTEMPT_COUNT;
+  Object.keys(LISTINGS).forEach(reloadListing);
 });

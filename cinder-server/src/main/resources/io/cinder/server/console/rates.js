@@ -1,53 +1,53 @@
-// Plots cluster-wide push rates and latencies from the differences between two readings of each node's counters.
+// Plots cluster-wide rates and latencies from the differences between two readings of counters. The coordinator leader
+// counts the commits of all kinds of load, and each node counts its pushes.
 
-import { fetchJson } from './api.js';
 import { TimeChart } from './chart.js';
-import { createBadge, createTable, formatNumber, getElement } from './dom.js';
+import { createBadge, createTable, formatNumber, getElement, setContent } from './dom.js';
 
-const pushChart = new TimeChart(getElement('push-chart'), [
-  { name: 'Committed', className: 'accent' },
-  { name: 'Deduplicated', className: 'secondary' },
-  { name: 'Other', className: 'failure' },
-]);
-const throughputChart = new TimeChart(getElement('throughput-chart'), [{ name: 'Pushes', className: 'accent' }]);
+const commitChart = new TimeChart(getElement('commit-chart'), [{ name: 'Committed', className: 'accent' }]);
+const throughputChart = new TimeChart(getElement('throughput-chart'), [{ name: 'Committed', className: 'accent' }]);
 const latencyChart = new TimeChart(getElement('latency-chart'), [
   { name: 'p50', className: 'secondary' },
   { name: 'p99', className: 'accent' },
 ]);
 const outcomeTotals = new Map();
-let previous = null;
+const commitTotals = { loadCount: 0, rowCount: 0 };
+let previousCommits = null;
+let previousNodes = {};
 
-export async function refreshRates() {
-  const { responsesByNodeName } = await fetchJson('/api/push_statistics');
-  const current = { nodes: responsesByNodeName, time: performance.now() / 1000 };
-  if (previous !== null) {
-    plotIncrease(sumIncreases(previous.nodes, current.nodes), current.time - previous.time);
-  }
-  previous = current;
+/** Leaves a gap if `commits` is null or the leader has changed, because the increase is then unknown. */
+export function plotCommits(commits) {
+  const current = commits && { ...commits, seconds: performance.now() / 1000 };
+  const isComparable = current !== null && current.termStartMillis === previousCommits?.termStartMillis;
+  const getIncrease = (name) => (isComparable ? current[name] - previousCommits[name] : 0);
+  const getRate = (name, unit) => (isComparable ? getIncrease(name) / unit / getIncrease('seconds') : null);
+  commitChart.addSample([getRate('loadCount', 1)]);
+  throughputChart.addSample([getRate('inputBytes', 1e6)]);
+  commitTotals.loadCount += getIncrease('loadCount');
+  commitTotals.rowCount += getIncrease('rowCount');
+  getElement('commit-totals').textContent =
+    `${formatNumber(commitTotals.loadCount)} loads, ${formatNumber(commitTotals.rowCount)} rows so far`;
+  previousCommits = current ?? previousCommits;
+}
+
+export function plotPushes(countersByNodeName) {
+  const { outcomes, durations } = sumIncreases(countersByNodeName);
+  previousNodes = { ...previousNodes, ...countersByNodeName };
+  latencyChart.addSample([0.5, 0.99].map((quantile) => estimateQuantileMillis(durations, quantile)));
+  outcomes.forEach((count, outcome) => addCount(outcomeTotals, outcome, count));
   const rows = [...outcomeTotals]
     .filter(([, count]) => count > 0)
     .sort(([, left], [, right]) => right - left)
     .map(([outcome, count]) => [createBadge(outcome), formatNumber(count)]);
-  getElement('outcomes').replaceChildren(createTable(['Outcome', 'Pushes'], rows, 'No pushes yet.'));
+  setContent('outcomes', [createTable(['Outcome', 'Pushes'], rows, 'No pushes yet.')]);
 }
 
-function plotIncrease({ outcomes, durations, loadedBytes }, elapsedSeconds) {
-  outcomes.forEach((count, outcome) => addCount(outcomeTotals, outcome, count));
-  const loadedCount = (outcomes.get('LOADED') ?? 0) + (outcomes.get('PREPARED') ?? 0);
-  const duplicateCount = outcomes.get('DUPLICATE') ?? 0;
-  const otherCount = sumCounts(outcomes) - loadedCount - duplicateCount;
-  pushChart.addSample([loadedCount, duplicateCount, otherCount].map((count) => count / elapsedSeconds));
-  throughputChart.addSample([loadedBytes / 1e6 / elapsedSeconds]);
-  latencyChart.addSample([0.5, 0.99].map((quantile) => estimateQuantileMillis(durations, quantile)));
-}
-
-/** Skips a node that restarted or missed a reading, because its increase is unknown. */
-function sumIncreases(previousNodes, currentNodes) {
-  const increase = { outcomes: new Map(), durations: new Map(), loadedBytes: 0 };
+/** Skips a node that is new or has restarted, because its increase is unknown. */
+function sumIncreases(currentNodes) {
+  const increase = { outcomes: new Map(), durations: new Map() };
   for (const [name, after] of Object.entries(currentNodes)) {
     const before = previousNodes[name];
     if (before?.incarnation === after.incarnation) {
-      increase.loadedBytes += after.loadedBytes - before.loadedBytes;
       Object.entries(after.pushesByOutcome).forEach(([outcome, count]) =>
         addCount(increase.outcomes, outcome, count - (before.pushesByOutcome[outcome] ?? 0)));
       after.durationBuckets.forEach(({ upperBoundSeconds, count }, index) =>

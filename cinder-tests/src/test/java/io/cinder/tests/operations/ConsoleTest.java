@@ -3,112 +3,218 @@ package io.cinder.tests.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.security.auth.module.UnixSystem;
-import io.cinder.tests.harness.NativeTool;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.Waits;
-import java.util.function.Supplier;
-import java.util.logging.Level;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
-import org.openqa.selenium.logging.LogType;
 
 @ExtendWith(SharedCluster.class)
 class ConsoleTest {
     private static final String MARKUP = "<marquee>a</marquee>";
+    private static final String CREATE_NOTES = "CREATE TABLE notes (id BIGINT, note STRING)";
+    /// Appears before any request times out.
+    private static final String OUTAGE_WARNING = "Status unknown: This node or the coordinator leader does not answer";
 
-    private ChromeDriver browser;
+    @AutoClose
+    private static ConsolePage page;
 
-    /// Both paths are explicit, so that Selenium does not download a browser or a driver.
-    @BeforeEach
-    void startBrowser() {
-        var service = new ChromeDriverService.Builder()
-                .usingDriverExecutable(
-                        NativeTool.requireTool("chromedriver").executable().toFile())
-                .build();
-        var options = new ChromeOptions()
-                .setBinary(NativeTool.requireTool("chromium").executable().toFile())
-                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync")
-                .addArguments("--disable-background-networking", "--disable-component-update");
-        if (new UnixSystem().getUid() == 0) {
-            options.addArguments("--no-sandbox");
-        }
-        browser = new ChromeDriver(service, options);
+    @BeforeAll
+    static void startBrowser() {
+        page = new ConsolePage();
     }
 
     @AfterEach
-    void stopBrowser() {
-        if (browser != null) {
-            browser.quit();
-        }
+    void checkScriptErrors() {
+        assertThat(page.takeScriptErrors()).isEmpty();
     }
 
     @Test
     void showsClusterLabelsAndQueryResultsAsText(TestCluster cluster) {
-        String database = cluster.createDatabase("CREATE TABLE notes (id BIGINT, note STRING)");
-        browser.get(cluster.getNodes().getLast().getHttpUrl().toString());
-        submitText("password", "wrong");
-        waitForText("login-error", "Access denied");
-        submitText("password", cluster.getLocalCluster().getClientConfig().password());
-        waitForText("nodes", "node-4");
-        waitForText("database", database);
-        browser.findElement(By.xpath("//option[. = '" + database + "']")).click();
-
-        waitForText("file-loads", "no file loads");
-        waitForText("routine-loads", "no routine loads");
-        waitForText("push-chart", "Committed 0");
+        String database = cluster.createDatabase(CREATE_NOTES);
         String rows = "9007199254740993," + MARKUP + "\n" + MARKUP + ",b\n";
-        cluster.sendRequest(
-                0,
-                RawRequest.ofPush(database, "notes", "batch-1", UTF_8.encode(rows))
-                        .withHeader("max_filter_ratio", "0.5"));
-        waitForText("outcomes", "LOADED");
+        cluster.sendRequest(0, createPush(database, "batch-1", rows).withHeader("max_filter_ratio", "0.5"));
+        openDatabase(cluster, database);
+        page.waitForText("nodes", "node-4");
+        page.waitForText("file-loads", "no file loads");
+        page.waitForText("routine-loads", "no routine loads");
 
-        submitText("label", "batch-1");
-        waitForText("label-result", "VISIBLE");
-        waitForText("label-result", MARKUP);
-        submitText("label", "' OR '" + MARKUP);
-        waitForText("label-result", "' OR '" + MARKUP);
+        page.submitText("label", "batch-1");
+        assertThat(page.waitForText("label-result", "VISIBLE")).contains(MARKUP, "1 rows loaded, 1 rejected");
+        assertThat(page.hasTag("marquee")).isFalse();
+        page.submitText("label", "' OR '" + MARKUP);
+        page.waitForText("label-result", "' OR '" + MARKUP);
 
-        browser.findElement(By.id("sql"))
-                .sendKeys("SELECT id, note AS `" + MARKUP + "` FROM notes", Keys.chord(Keys.CONTROL, Keys.ENTER));
-        waitForText("sql-result", "9007199254740993 " + MARKUP);
+        page.runStatement("SELECT id, note AS `" + MARKUP + "` FROM notes");
+        page.waitForText("sql-result", "9007199254740993 " + MARKUP);
+        assertThat(page.hasTag("marquee")).isFalse();
 
-        assertThat(browser.findElements(By.tagName("marquee"))).isEmpty();
-
-        submitText("sql", "INSERT INTO notes VALUES (7, 'once')");
-        WebElement runButton = browser.findElement(By.cssSelector("#sql-form button"));
-        runButton.click();
-        waitForText("sql-result", "1 rows affected");
-        runButton.click();
-        waitForText("sql-result", "has already run");
+        page.typeText("sql", "INSERT INTO notes VALUES (7, 'once')");
+        page.getElement("run").click();
+        page.waitForText("sql-result", "1 rows affected");
+        page.getElement("run").sendKeys(Keys.ENTER);
+        page.waitForText("sql-result", "has already run");
         assertThat(cluster.queryRows(database, "SELECT note FROM notes WHERE id = 7"))
                 .containsExactly("once");
-
-        assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
-                .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
-                .allMatch(entry -> entry.getMessage().contains("the server responded with a status"));
     }
 
-    private void submitText(String elementId, String text) {
-        WebElement input = browser.findElement(By.id(elementId));
-        input.clear();
-        input.sendKeys(text, Keys.ENTER);
+    @Test
+    void listsTablesAndFailedLoadsByPrefix(TestCluster cluster) {
+        String database = cluster.createDatabase(CREATE_NOTES, "CREATE TABLE n_empty (id INT)");
+        cluster.sendRequest(0, createPush(database, "east_valid", "1,a\n2,b\n"));
+        cluster.sendRequest(0, createPush(database, "east_invalid", "x".repeat(200) + ",a\n"));
+        cluster.sendRequest(0, createPush(database, "eastern", "y,a\n"));
+        openDatabase(cluster, database);
+
+        assertThat(page.waitForText("tables", "n_empty 0")).contains("notes 2");
+        page.typeText("table-prefix", "n_");
+        assertThat(page.waitForText("tables", "n_empty")).doesNotContain("notes");
+
+        assertThat(page.waitForText("loads", "eastern"))
+                .contains("east_invalid")
+                .doesNotContain("east_valid");
+        assertThat(page.isClipped("loads")).isFalse();
+        page.getElement("failed-only").sendKeys(Keys.SPACE);
+        page.submitText("load-prefix", "east_");
+        assertThat(page.waitForText("loads", "2 found among the last 200,000"))
+                .contains("east_valid COMMITTED", "east_invalid ABORTED");
     }
 
-    private void waitForText(String elementId, String expected) {
-        Supplier<String> text = () -> browser.findElement(By.id(elementId)).getText();
-        Waits.pollCondition(TestCluster.TIMEOUT, () -> text.get().contains(expected));
-        assertThat(text.get()).as(elementId).contains(expected);
+    @Test
+    void labelFollowsTruncateAndSelectedDatabase(TestCluster cluster) {
+        String otherDatabase = cluster.createDatabase();
+        String database = cluster.createDatabase(CREATE_NOTES);
+        cluster.sendRequest(0, createPush(database, "batch-1", "1,a\n"));
+        openDatabase(cluster, database);
+        page.submitText("label", "batch-1");
+        page.waitForText("label-result", "VISIBLE");
+
+        page.runStatement("TRUNCATE TABLE notes");
+        assertThat(page.waitForText("label-result", "DATA REMOVED")).doesNotContain("VISIBLE");
+        page.selectDatabase(otherDatabase);
+        page.waitForText("label-result", "UNKNOWN");
+    }
+
+    @Test
+    void cancelsSlowQuery(TestCluster cluster) {
+        String database = cluster.createDatabase(CREATE_NOTES);
+        cluster.sendRequest(0, createPush(database, "batch-1", "1,a\n".repeat(5000)));
+        String listing = "SHOW PROCESSLIST WHERE Info LIKE 'SELECT%notes a, notes b%'";
+        openDatabase(cluster, database);
+        page.runStatement("SELECT SUM(a.id * b.id % c.id) FROM notes a, notes b, notes c");
+        page.waitForText("sql-result", "Running for");
+        Waits.waitUntil(
+                "the query runs",
+                TestCluster.TIMEOUT,
+                () -> !cluster.queryRows(database, listing).isEmpty());
+
+        page.getElement("cancel").sendKeys(Keys.ENTER);
+
+        page.waitForText("sql-result", "Cancelled after");
+        Waits.waitUntil(
+                "the query has ended",
+                TestCluster.TIMEOUT,
+                () -> cluster.queryRows(database, listing).isEmpty());
+        page.runStatement("SELECT COUNT(*) FROM notes");
+        page.waitForText("sql-result", "5000");
+    }
+
+    @Test
+    void returnsToSignInAfterSignOutOrPasswordChange(TestCluster cluster) {
+        String database = cluster.createDatabase("CREATE USER console_user IDENTIFIED BY 'first password'");
+        LocalProcess node = cluster.getNodes().getLast();
+        page.signIn(node, "console_user", "wrong");
+        page.waitForText("login-error", "Access denied");
+        page.submitText("password", "first password");
+        page.waitForText("nodes", "node-4");
+
+        page.getElement("sign-out").click();
+        page.waitForText("login-form", "Sign in");
+        assertThat(page.getElement("password").getDomProperty("value")).isEmpty();
+        assertThat(page.hasTag("table")).isFalse();
+
+        page.signIn(node, "console_user", "first password");
+        page.waitForText("nodes", "node-4");
+        cluster.getClient().executeStatement(database, "ALTER USER console_user IDENTIFIED BY 'second password'");
+        page.waitForText("login-error", "The password has changed");
+        cluster.getClient().executeStatement(database, "DROP USER console_user");
+    }
+
+    /// One test, because exact totals and faults both need a cluster of their own.
+    @Test
+    void plotsCommitsAndReportsFaults() throws IOException {
+        try (TestCluster cluster = TestCluster.start(options -> {
+            options.coordinatorCount = 1;
+            options.nodeCount = 3;
+        })) {
+            String database = cluster.createDatabase(
+                    CREATE_NOTES,
+                    "CREATE TABLE single (id INT) DISTRIBUTED BY HASH (id) BUCKETS 1 PROPERTIES ('replication_num' = '1')",
+                    "INSERT INTO single VALUES (1)");
+            String tablet =
+                    cluster.queryRows(database, "SHOW TABLETS FROM single").getFirst();
+            // The holder of the only copy is last.
+            List<LocalProcess> nodes = cluster.getNodes().stream()
+                    .sorted(Comparator.comparing(node -> tablet.contains(node.getName())))
+                    .toList();
+            page.signIn(nodes.get(0), "root", getRootPassword(cluster));
+            page.waitForText("health", "Healthy");
+
+            checkCommitTotals(cluster, database);
+
+            nodes.get(1).kill();
+            page.waitForText("health", "Degraded but safe: test_1.notes.");
+            page.waitForText("health", "Not responding: " + nodes.get(1).getName());
+            nodes.get(2).kill();
+            assertThat(page.waitForText("health", "Data unavailable: test_1.single."))
+                    .contains("Loads blocked: test_1.notes, test_1.single.")
+                    .doesNotContain("safe");
+            nodes.get(0).pause();
+            page.waitForText("health", OUTAGE_WARNING);
+            nodes.get(0).resume();
+            page.waitForText("health", "Data unavailable");
+            cluster.getLocalCluster().getCoordinators().getFirst().kill();
+            page.waitForText("health", OUTAGE_WARNING);
+        }
+    }
+
+    private static void checkCommitTotals(TestCluster cluster, String database) throws IOException {
+        page.waitForText("outcomes", "No pushes yet");
+        cluster.sendRequest(
+                0, createPush(database, "prepared", "1,a\n".repeat(100)).withHeader("two_phase_commit", "true"));
+        cluster.sendRequest(0, createPush(database, "pushed", "1,a\n".repeat(10)));
+        Path file = Files.writeString(
+                cluster.getLocalCluster().getImportDirectory().resolve("notes.csv"), "1,a\n" + "x,b\n".repeat(5));
+        cluster.getClient().executeStatement(database, """
+                LOAD LABEL nightly (DATA INFILE ('file://%s') INTO TABLE notes COLUMNS TERMINATED BY ',')
+                PROPERTIES ('max_filter_ratio' = '0.9')""".formatted(file));
+
+        assertThat(page.waitForText("outcomes", "LOADED 1")).contains("PREPARED 1");
+        page.waitForText("commit-totals", "2 loads, 11 rows");
+        assertThat(page.waitForText("file-loads", "FINISHED")).contains("1 rows loaded, 5 rejected");
+    }
+
+    private static void openDatabase(TestCluster cluster, String database) {
+        page.signIn(cluster.getNodes().getLast(), "root", getRootPassword(cluster));
+        page.selectDatabase(database);
+    }
+
+    private static String getRootPassword(TestCluster cluster) {
+        return cluster.getLocalCluster().getClientConfig().password();
+    }
+
+    private static RawRequest createPush(String database, String label, String rows) {
+        return RawRequest.ofPush(database, "notes", label, UTF_8.encode(rows));
     }
 }

@@ -1,0 +1,108 @@
+package io.cinder.coordinator.publish;
+
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.node.HeartbeatTracker;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.node.NodeReport;
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.membership.GetClusterStatus.Availability;
+import io.cinder.protocol.membership.GetClusterStatus.DegradedTable;
+import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
+import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/// Finds what silent nodes and gaps mean for each table, at one moment. It visits only the affected tablets, so a
+/// healthy cluster costs nothing per replica. Confined to the event loop.
+public final class AvailabilityCalculator {
+    private final CatalogState catalog;
+    private final Set<NodeId> responsiveIds = new HashSet<>();
+    /// The reports of the responsive nodes that know their gaps.
+    private final Map<NodeId, NodeReport> currentReports = new HashMap<>();
+
+    private final Set<TabletState> degradedTablets = new HashSet<>();
+
+    public AvailabilityCalculator(
+            CatalogState catalog,
+            NodeRegistry nodes,
+            TabletDirectory tablets,
+            HeartbeatTracker heartbeats,
+            List<NodeStatus> statuses) {
+        this.catalog = catalog;
+        for (NodeStatus status : statuses) {
+            NodeId nodeId = status.descriptor().getId();
+            if (status.responsive()) {
+                responsiveIds.add(nodeId);
+                heartbeats
+                        .findReport(nodeId)
+                        .filter(report ->
+                                report.knowsGapsThrough(nodes.getNode(nodeId).changeIndex()))
+                        .ifPresent(report -> currentReports.put(nodeId, report));
+            }
+            if (!currentReports.containsKey(nodeId)) {
+                tablets.streamCurrentTablets(nodeId).forEach(degradedTablets::add);
+            }
+        }
+        currentReports.forEach((nodeId, report) -> report.getTabletIdsWithGap().stream()
+                .flatMap(tabletId -> tablets.findTablet(tabletId).stream())
+                .filter(tablet -> tablet.getPlacement().getCurrentNodeIds().contains(nodeId))
+                .forEach(degradedTablets::add));
+    }
+
+    public Availability computeAvailability() {
+        Map<TableState, List<TabletState>> tabletsByTable = degradedTablets.stream()
+                .filter(tablet -> !tablet.getPartition().isDropped()
+                        && !tablet.getPartition().isStaged())
+                .collect(Collectors.groupingBy(tablet -> tablet.getPartition().getTable()));
+        return new Availability(tabletsByTable.entrySet().stream()
+                .flatMap(entry -> describeTable(entry.getKey().getDescriptor(), entry.getValue()).stream())
+                .sorted(Comparator.comparing(DegradedTable::database).thenComparing(DegradedTable::table))
+                .toList());
+    }
+
+    /// Returns nothing for a staged table, which has no database yet.
+    private Optional<DegradedTable> describeTable(TableDescriptor table, List<TabletState> tablets) {
+        return catalog.findDatabase(table.databaseId())
+                .map(database -> new DegradedTable(
+                        database.name(),
+                        table.getName(),
+                        !tablets.stream().allMatch(this::isReadable),
+                        !tablets.stream()
+                                .filter(tablet -> !hasMajority(tablet))
+                                .map(TabletState::getPartition)
+                                .distinct()
+                                .allMatch(this::hasAlternativeTablet)));
+    }
+
+    /// Queries skip a tablet without commits.
+    private boolean isReadable(TabletState tablet) {
+        return tablet.getVersion() == 0
+                || tablet.getPlacement().current().stream().anyMatch(holder -> {
+                    NodeReport report = currentReports.get(holder.nodeId());
+                    return report != null && !report.getTabletIdsWithGap().contains(tablet.getId());
+                });
+    }
+
+    private boolean hasMajority(TabletState tablet) {
+        return tablet.getPlacement().current().stream()
+                        .filter(holder -> responsiveIds.contains(holder.nodeId()))
+                        .count()
+                >= tablet.getPlacement().getMajorityCount();
+    }
+
+    /// A loader chooses among shared tablets, and avoids those with silent nodes.
+    private boolean hasAlternativeTablet(PartitionState partition) {
+        return catalog.hasSharedTablets(partition)
+                && partition.getWriteStripe(0).stream().anyMatch(this::hasMajority);
+    }
+}

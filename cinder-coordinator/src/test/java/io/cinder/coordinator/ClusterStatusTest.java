@@ -1,0 +1,99 @@
+package io.cinder.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.GetClusterStatus.CommitTotals;
+import io.cinder.protocol.membership.GetClusterStatus.DegradedTable;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+    private final CoordinatorFixture cluster = new CoordinatorFixture(4);
+
+    @Test
+    void silentReplicasFirstBlockLoadsAndThenQueries() {
+        List<ScriptedNode> holders = getHolders(loadTable("sales", 1, /* sharesTablets= */ true));
+        assertThat(readDegradedTables()).isEmpty();
+
+        holders.get(0).silent = true;
+        assertThat(readDegradedTables()).containsExactly("sales");
+        holders.get(1).silent = true;
+        assertThat(readDegradedTables()).containsExactly("sales blocked");
+        holders.get(2).silent = true;
+        assertThat(readDegradedTables()).containsExactly("sales blocked unavailable");
+
+        holders.forEach(node -> node.silent = false);
+        assertThat(readDegradedTables()).isEmpty();
+    }
+
+    @Test
+    void dataIsUnavailableIfOnlyIncompleteReplicasRespond() {
+        TabletDescriptor tablet = loadTable("sales", 1, /* sharesTablets= */ true);
+        List<ScriptedNode> holders = getHolders(tablet);
+
+        holders.get(0).gaps.put(tablet.id(), 0L);
+        assertThat(readDegradedTables()).containsExactly("sales");
+
+        holders.get(1).maxDurableIndex = 0;
+        holders.get(1).restart();
+        holders.get(2).silent = true;
+        assertThat(readDegradedTables()).containsExactly("sales unavailable");
+    }
+
+    @Test
+    void loadsAvoidSharedTabletsWithoutMajority() {
+        loadTable("bucketed", 8, /* sharesTablets= */ false);
+        loadTable("shared", 8, /* sharesTablets= */ true);
+
+        cluster.nodes.subList(0, 2).forEach(node -> node.silent = true);
+
+        assertThat(readDegradedTables()).containsExactly("bucketed blocked", "shared");
+    }
+
+    @Test
+    void totalsCountOnlyCommittedLoads() {
+        TableDescriptor table = cluster.createTable("sales", 2);
+        cluster.commitLoad(table, "committed", 0);
+        cluster.prepareLoad(table, "open", 0);
+
+        assertThat(cluster.call(new GetClusterStatus()).commits())
+                .extracting(CommitTotals::loadCount, CommitTotals::rowCount, CommitTotals::inputBytes)
+                .containsExactly(1L, 2L, 100L);
+    }
+
+    /// Returns the first tablet of the new table.
+    private TabletDescriptor loadTable(String name, int bucketCount, boolean sharesTablets) {
+        TableDescriptor table = cluster.createTable(CoordinatorFixture.defineTable(
+                name, bucketCount, Map.of("shared_tablets", String.valueOf(sharesTablets))));
+        cluster.commitLoad(table, name, 0);
+        return cluster.readTable(table)
+                .partitions()
+                .get(0L)
+                .descriptor()
+                .tablets()
+                .getFirst();
+    }
+
+    private List<ScriptedNode> getHolders(TabletDescriptor tablet) {
+        return cluster.nodes.stream()
+                .filter(node -> tablet.replicaNodeIds().contains(node.getId()))
+                .toList();
+    }
+
+    private List<String> readDegradedTables() {
+        cluster.advanceSeconds(2);
+        return cluster.call(new GetClusterStatus()).availability().degradedTables().stream()
+                .map(ClusterStatusTest::describeTable)
+                .toList();
+    }
+
+    private static String describeTable(DegradedTable table) {
+        return table.table()
+                + (table.loadsBlocked() ? " blocked" : "")
+                + (table.dataUnavailable() ? " unavailable" : "");
+    }
+}
