@@ -22,6 +22,7 @@ class DefectDetectionTest {
         "NO_ADMISSION, promise=PROGRESS",
         "READ_ACROSS_GAP, promise=NO_GAP",
         "DELETE_RESERVED_IDS, promise=CORRECTED",
+        "STALE_TABLE_NAME, promise=CORRECTED",
         // A replica never answers without a lost version, so lost data shows as a read that cannot succeed.
         "COMMIT_ON_ONE_ACKNOWLEDGEMENT, exceeds contiguousVersion",
         "NO_FSYNC, exceeds contiguousVersion"
