@@ -28,3 +28,12 @@ the rows already read. A wrong guess thus costs no second scan. Each task of a s
 
 A scan's task kept its thread until it had a page. An accidental many-to-many join used to occupy one thread of one node, and would now have
 occupied every scan thread of the cluster until its timeout. Tasks therefore return to the queue after a time slice.
+
+## Comparison with DuckDB
+
+Three nodes with 2 GiB heaps answered over the MySQL protocol. Every list of tables was also reversed and shuffled, for 174 texts of the 78 queries, and all matched.
+TPC-H had scale 1. SSB's tables were derived from it, and ClickBench had a million synthetic rows; the texts of these two were reconstructed, not copied from
+their repositories. ClickBench's ties were broken by further sort keys.
+
+TPC-H query 19 took 8 s until each table was filtered by its part of the `OR`, and 0.7 s afterwards; the machine was shared, and less busy the second time.
+The latest status of 2 million orders in 6 million events matched with `MAX_BY`, with `ROW_NUMBER` and with a self-join, in 2 to 3 s each.

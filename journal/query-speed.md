@@ -68,3 +68,28 @@ now limits them. Its own gain was not measured.
 
 A node starts one task per scan, and doubles them every 3 ms while it has idle workers and the scan holds few groups,
 because each task adds a copy of every group to the final merge. This schedule is reasoned, not measured.
+
+## Top groups on 24 nodes
+
+With 30 GB, each of 24 nodes has about 100,000 groups of the largest store. By arithmetic that exceeds the 64 MB after which a scan is
+repeated tablet by tablet, and the query took 300 to 360 ms. Packing the groups would have halved the bytes, but not the merge. Keeping them on the replicas
+for a second request would have tied a scan to one node, and ended its failover. Instead, replicas return their highest groups with a
+bound on the rest, and a second, independent scan computes the candidates. [Performance](../docs/performance.md#queries) has the runs.
+
+| Change | Largest store | Small store |
+|---|---|---|
+| Two scans (07cc9828) | 100 ms, against 298 for 0.1.0 | 22 and 26 ms, against 17 |
+| Fewer branches in string and join probes (d9de1dff) | 15% less CPU time in one thread; 100 to 98 ms on a machine that ran the other queries 3% to 19% slower | |
+| A second scan counts as 3 million rows, not 400,000, and all tasks' groups count | Not timed | Not timed |
+
+**The first cost model was wrong.** It took a second scan for 2 ms, so the small store, with about 6,000 groups per node, got one too. But a
+plain sum over that store already takes 7.5 ms on 24 nodes. The last row should restore its single scan.
+
+The largest store is now bound by CPU: 2.2 CPU-seconds per query, of which 56% numbered strings and a third was the second scan's join. Each node
+takes all 32 shared cores for its own, so its tasks build several copies of the groups.
+
+Totals by category and the grand total are 4 to 8 ms behind 0.1.0 when settled. The cause was not isolated. The guess is skew: loads had written to only some of the 32
+shared tablets, and a scan assigns tablets to nodes by their count, so its busiest node reads a larger share.
+
+ClickHouse 26.7 ran as a library on the same generator's rows, with only the six columns of the queries and the sort key. After 35 s of merging it had
+32 parts, and one merge that was stopped, so a settled table may be faster for the small store.

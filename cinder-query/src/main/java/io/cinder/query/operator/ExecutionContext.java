@@ -5,17 +5,20 @@ import io.cinder.query.memory.MemoryAccount;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /// The limits and the profile of an operator. One thread at a time.
 ///
 /// @param activityCheck throws once the query is cancelled or has timed out
-public record ExecutionContext(MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice, StepProfile profile) {
+/// @param taskCount returns the number of tasks that share the rows of the scan
+public record ExecutionContext(
+        MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice, IntSupplier taskCount, StepProfile profile) {
     public ExecutionContext(MemoryAccount memory, Runnable activityCheck) {
-        this(memory, activityCheck, TimeSlice.createUnlimited());
+        this(memory, activityCheck, TimeSlice.createUnlimited(), () -> 1);
     }
 
-    public ExecutionContext(MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice) {
-        this(memory, activityCheck, timeSlice, StepProfile.createRoot());
+    public ExecutionContext(MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice, IntSupplier taskCount) {
+        this(memory, activityCheck, timeSlice, taskCount, StepProfile.createRoot());
     }
 
     public void checkActive() {
@@ -24,11 +27,11 @@ public record ExecutionContext(MemoryAccount memory, Runnable activityCheck, Tim
 
     /// Returns a context whose memory can be released separately.
     ExecutionContext openChild() {
-        return new ExecutionContext(memory.openChild(), activityCheck, timeSlice, profile);
+        return new ExecutionContext(memory.openChild(), activityCheck, timeSlice, taskCount, profile);
     }
 
     ExecutionContext withProfile(StepProfile newProfile) {
-        return new ExecutionContext(memory, activityCheck, timeSlice, newProfile);
+        return new ExecutionContext(memory, activityCheck, timeSlice, taskCount, newProfile);
     }
 
     /// Returns evaluators that charge their vectors and strings to this context.

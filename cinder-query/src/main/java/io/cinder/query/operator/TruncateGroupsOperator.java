@@ -18,17 +18,17 @@ import org.jspecify.annotations.Nullable;
 /// take longer.
 
 final class TruncateGroupsOperator implements Operator {
-    /// The receiving node merges one group of one node in about the time in which each node scans this many rows.
+    /// The receiving node merges one group in about the time in which a task scans this many rows.
     private static final long SCANNED_ROWS_PER_GROUP = 8;
 
-    /// The requests of a scan take about as long as this many rows.
-    private static final long SCAN_OVERHEAD_ROW_COUNT = 400_000;
+    /// On 24 nodes, a second scan adds at least the time of this many rows (journal/query-speed.md).
+    private static final long SCAN_OVERHEAD_ROW_COUNT = 3_000_000;
 
     private final Operator input;
     private final PlanNode.TruncateGroups plan;
     private final ExecutionContext context;
     private final MemoryAccount batchMemory;
-    private long scannedRowCount;
+    private long omittableCount;
 
     TruncateGroupsOperator(Operator input, PlanNode.TruncateGroups plan, ExecutionContext context) {
         this.input = input;
@@ -53,14 +53,15 @@ final class TruncateGroupsOperator implements Operator {
         if (groups == null) {
             return null;
         }
-        if (groups.getRowCount() == 0) {
+        if (groups.getRowCount() <= plan.keptCount()) {
             return appendErrorBound(groups, 0);
         }
         batchMemory.ensureSizeBytes(MemoryAccount.getVectorBytes(DataType.BIGINT, groups.getRowCount()));
-        long batchScannedCount = context.profile().sumScannedRows() - scannedRowCount;
-        scannedRowCount += batchScannedCount;
-        long omittedCount = (long) groups.getRowCount() - plan.keptCount();
-        return omittedCount * plan.nodeCount() * SCANNED_ROWS_PER_GROUP > batchScannedCount + SCAN_OVERHEAD_ROW_COUNT
+        omittableCount += groups.getRowCount() - plan.keptCount();
+        // All tasks of all nodes are assumed to have as many groups.
+        long omittedCount =
+                omittableCount * plan.nodeCount() * context.taskCount().getAsInt();
+        return omittedCount * SCANNED_ROWS_PER_GROUP > context.profile().sumScannedRows() + SCAN_OVERHEAD_ROW_COUNT
                 ? truncateGroups(groups)
                 : appendErrorBound(groups, 0);
     }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,9 @@ final class ScanExecution {
     private final CpuMeter cpuMeter;
     private final long executionId;
     private final List<OpenTablet> tablets = new ArrayList<>();
-    private final List<ScanTask> tasks = new ArrayList<>();
+
+    /// Workers read its size.
+    private final List<ScanTask> tasks = new CopyOnWriteArrayList<>();
 
     /// The runs of tasks for the page that is being computed.
     private final List<CompletableFuture<Boolean>> taskRuns = new ArrayList<>();
@@ -196,7 +199,8 @@ final class ScanExecution {
         return new ScanTask(
                 request.fragment(),
                 requireNonNull(rowGroups),
-                new ExecutionContext(memory, this::checkOpen, new TimeSlice(environment.scheduler()::getNanoTime)),
+                new ExecutionContext(
+                        memory, this::checkOpen, new TimeSlice(environment.scheduler()::getNanoTime), tasks::size),
                 environment.scheduler()::getNanoTime);
     }
 

@@ -39,7 +39,7 @@ class TimeSliceTest {
         MemoryPool share =
                 new Simulation(1).addProcess("node").getEnvironment().memory().getPool(MemoryShare.QUERY);
         var context = new ExecutionContext(
-                new QueryMemoryPool(share, 1 << 20).openAccount("a test"), () -> {}, new TimeSlice(clock));
+                new QueryMemoryPool(share, 1 << 20).openAccount("a test"), () -> {}, new TimeSlice(clock), () -> 1);
         Operator operator = new OperatorFactory(context, clock, null, null).createOperator(step);
 
         assertThat(Stream.generate(operator::readBatch)
