@@ -28,6 +28,8 @@ class QuerySyntaxTest {
             (SELECT id FROM t ORDER BY id DESC LIMIT 2) ORDER BY id LIMIT 1 -> 2
             SELECT id FROM t ORDER BY 1 LIMIT 2, 18446744073709551615 -> 3
             SELECT id FROM t ORDER BY 1 - id LIMIT 1 -> 3
+            SELECT ID, t.* FROM t ORDER BY id DESC LIMIT 1 -> 3|3
+            SELECT DISTINCT id, id FROM t ORDER BY id LIMIT 1 -> 1|1
             SELECT * FROM ((SELECT 1) UNION ALL (SELECT 2)) x (value) ORDER BY value -> 1 2
             SELECT COUNT(*) FROM ((SELECT 1 id) a JOIN t USING (id)) CROSS JOIN t b JOIN t c -> 9
             SELECT COUNT(*) FROM t a, t b RIGHT JOIN t c ON FALSE -> 9
@@ -50,6 +52,8 @@ class QuerySyntaxTest {
     @CsvSource(delimiterString = " -> ", quoteCharacter = '~', textBlock = """
             SELECT id, FROM t -> column 12: expected an expression but found FROM
             SELECT (1 + 2 -> expected , or ) but found the end of the statement
+            SELECT a.id, b.id FROM t a, t b ORDER BY id -> ambiguous
+            SELECT id, -id AS id FROM t ORDER BY id -> ambiguous
             SELECT 1 < = 2 -> expected an expression but found =
             SELECT 'a' 'b' -> expected the end of the statement but found 'b'
             SELECT * FROM t LEFT JOIN t u -> expected ON or USING

@@ -1,8 +1,15 @@
 package io.cinder.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteException;
@@ -23,6 +30,7 @@ import org.apache.calcite.sql.validate.SqlMonotonicity;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /// Adds hidden columns and a [PlanningBudget] to Calcite's validation of one query.
@@ -116,17 +124,36 @@ final class QueryValidator extends SqlValidatorImpl {
     protected void validateOrderList(SqlSelect select) {
         SqlNodeList orderList = select.getOrderList();
         if (orderList != null) {
-            select.setOrderBy((SqlNodeList) orderList.accept(new ArgumentQualifier(getWhereScope(select))));
+            SqlNodeList keys = requireNonNull((SqlNodeList)
+                    orderList.accept(new ColumnQualifier(getWhereScope(select), findSelectedColumns(select))));
+            select.setOrderBy(keys);
         }
         super.validateOrderList(select);
     }
 
-    /// Adds the table name to each column within an aggregate.
-    private static final class ArgumentQualifier extends SqlShuttle {
+    /// Returns the lowercase names that the select list uses only for the table columns of those names.
+    private static Set<String> findSelectedColumns(SqlSelect select) {
+        Map<Boolean, Set<String>> names = select.getSelectList().stream()
+                .collect(Collectors.partitioningBy(
+                        item -> SqlUtil.stripAs(item) instanceof SqlIdentifier column
+                                && getName(column).equals(getName(item)),
+                        Collectors.mapping(QueryValidator::getName, Collectors.toSet())));
+        return Sets.difference(requireNonNull(names.get(true)), requireNonNull(names.get(false)));
+    }
+
+    private static String getName(SqlNode item) {
+        return Ascii.toLowerCase(SqlValidatorUtil.alias(item, 0));
+    }
+
+    /// Adds the table name to each column within an aggregate, and to selected ones, because Calcite finds a
+    /// column ambiguous if it is selected twice.
+    private static final class ColumnQualifier extends SqlShuttle {
         private final SqlValidatorScope scope;
+        private final Set<String> selectedColumns;
         private int aggregateDepth;
 
-        ArgumentQualifier(SqlValidatorScope scope) {
+        ColumnQualifier(SqlValidatorScope scope, Set<String> selectedColumns) {
+            this.selectedColumns = selectedColumns;
             this.scope = scope;
         }
 
@@ -142,7 +169,7 @@ final class QueryValidator extends SqlValidatorImpl {
         @Override
         public SqlNode visit(SqlIdentifier identifier) {
             try {
-                return aggregateDepth > 0 && identifier.isSimple()
+                return identifier.isSimple() && (aggregateDepth > 0 || selectedColumns.contains(getName(identifier)))
                         ? scope.fullyQualify(identifier).identifier
                         : identifier;
             } catch (CalciteException notColumn) {
