@@ -8,6 +8,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.PurgeHistory;
+import io.cinder.protocol.correction.ReadPurgeScope;
+import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.SnapshotPoint;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.DropCause;
@@ -25,6 +27,7 @@ import io.cinder.protocol.routine.CreateRoutineLoad;
 import io.cinder.protocol.routine.ListRoutineLoads;
 import io.cinder.protocol.routine.OffsetRequest;
 import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +136,21 @@ class RecycleBinTest {
                 .extracting(ListRecycleBin.Item::cause)
                 .containsExactly(DropCause.ERASED, DropCause.ERASED);
         cluster.assertRefused(createRecovery(1, "returns"), ErrorCode.INVALID_ARGUMENT);
+    }
+
+    @Test
+    void purgesRemovedRowsOfTableThatIsRecycledDuringThePurge() {
+        CommitTransaction load = cluster.commitLoad(table, "batch", 0);
+        cluster.call(new RevertLoads(
+                cluster.createRequestId(),
+                List.of(new RevertLoads.Load(table.id(), load.label(), load.transactionId()))));
+        cluster.call(new PurgeHistory(cluster.createRequestId(), table.id()));
+
+        dropTable("sales", false);
+
+        assertThat(cluster.call(new ReadPurgeScope(table.id())).removals())
+                .singleElement()
+                .matches(removal -> removal.transactions().contains(load.transactionId()));
     }
 
     @Test

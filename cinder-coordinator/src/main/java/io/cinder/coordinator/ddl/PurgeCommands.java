@@ -59,9 +59,10 @@ public record PurgeCommands(
     }
 
     private ReadPurgeScope.Scope readScope(TableId tableId) {
-        // A dropped table loses all its tablets, so no removal matters.
-        long purgeIndex =
-                catalog.findTable(tableId).map(TableState::getPurgeIndex).orElse(0L);
+        // A table that was dropped before the purge loses all its tablets, but one that was recycled since keeps them.
+        long purgeIndex = catalog.findRetainedTable(tableId)
+                .map(TableState::getPurgeIndex)
+                .orElse(0L);
         return new ReadPurgeScope.Scope(
                 tableId,
                 store.getEpoch(),
