@@ -9,8 +9,6 @@ public record LoadConfig(TransactionConfig transaction, PipelineConfig pipeline,
     /// Returns the defaults, whose memory limits are fractions of the heap.
     public static LoadConfig forMachine(long heapBytes, int processorCount) {
         return new LoadConfig(
-                TransactionConfig.forHeap(heapBytes),
-                PipelineConfig.forMachine(heapBytes, processorCount),
-                PushConfig.DEFAULT);
+                TransactionConfig.DEFAULT, PipelineConfig.forMachine(heapBytes, processorCount), PushConfig.DEFAULT);
     }
 }

@@ -11,12 +11,14 @@ import java.util.function.Consumer;
 
 /// Divides the loads' part of the node's memory budget among them. It belongs to the event loop.
 ///
-/// Nothing waits for memory, so it cannot deadlock. There are three kinds:
+/// Nothing waits for memory, so it cannot deadlock. There are four kinds:
 ///
 /// - Work in progress is always charged, because [LoadAdmission] bounds it.
 /// - Read-ahead is optional. It lets a body arrive whole before its client's timeout.
 /// - Stream state cannot be released without the client: prefetched bytes, an incomplete record and a decompressor.
 ///   When it reaches its limit, the streams that have been stalled for longest are evicted.
+/// - Late writes are the unanswered prepares beyond a majority. No load waits for them, so without a limit a paused
+///   node would pin a copy of everything that is loaded during its pause.
 public final class LoadMemory {
     /// A client that is silent for less may only be recovering from packet loss.
     private static final long MIN_EVICTION_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -26,14 +28,18 @@ public final class LoadMemory {
     private final long maxBytes;
     private final long maxStateBytes;
     private final LinkedHashSet<Account> idleAccounts = new LinkedHashSet<>();
+    private final long maxLateWriteBytes;
+    private final MemoryReservation lateWrites;
     private long usedBytes;
     private long totalStateBytes;
 
-    public LoadMemory(Scheduler scheduler, MemoryPool pool, long maxBytes) {
+    public LoadMemory(Scheduler scheduler, MemoryPool pool, long maxBytes, long maxLateWriteBytes) {
         this.scheduler = scheduler;
         this.pool = pool;
         this.maxBytes = maxBytes;
         this.maxStateBytes = maxBytes / 2;
+        this.maxLateWriteBytes = maxLateWriteBytes;
+        this.lateWrites = pool.openReservation("prepares beyond the majority");
     }
 
     /// @param owner names the load in the leak check
@@ -45,6 +51,20 @@ public final class LoadMemory {
     /// Returns whether loads must pass on their segments instead of collecting them.
     public boolean isExhausted() {
         return usedBytes >= maxBytes;
+    }
+
+    /// @param deltaBytes negative to release
+    public void addLateWriteBytes(long deltaBytes) {
+        lateWrites.forceAddBytes(deltaBytes);
+    }
+
+    /// Returns whether a node may get a write that no majority needs. One slow node has half of the limit, so that the
+    /// others still get all their copies.
+    ///
+    /// @param nodeLateBytes the late writes to that node
+    public boolean allowsLateWrite(long nodeLateBytes) {
+        return nodeLateBytes == 0
+                || (nodeLateBytes < maxLateWriteBytes / 2 && lateWrites.getSizeBytes() < maxLateWriteBytes);
     }
 
     /// The memory of one load.

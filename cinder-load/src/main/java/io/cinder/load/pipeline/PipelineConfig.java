@@ -11,6 +11,7 @@ import java.time.Duration;
 /// @param chunkBytes the input that one task parses, sorts and encodes, and the segments that one write carries
 /// @param mergeBytes the tiny segments that a [SegmentBuffer] collects for one merge
 /// @param memoryBudgetBytes for input and segments; workspaces get half as much in addition
+/// @param maxLateWriteBytes for unanswered prepares beyond a majority, also in addition
 /// @param admissionTimeout how long a new load waits before it is refused
 /// @param stallTimeout how long a load may hold a grant, or memory that others need, for bytes that have not arrived
 /// @param maxInputBytes after decompression; bounds the pending segments that replicas track for one load
@@ -18,6 +19,7 @@ public record PipelineConfig(
         int chunkBytes,
         long mergeBytes,
         long memoryBudgetBytes,
+        long maxLateWriteBytes,
         Duration admissionTimeout,
         Duration stallTimeout,
         long maxInputBytes) {
@@ -42,6 +44,7 @@ public record PipelineConfig(
                 Math.clamp(workspaceBytes / TaskQueue.WORKSPACE_CHUNK_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
                 Math.min(MAX_MERGE_BYTES, budgetBytes / 8),
                 budgetBytes,
+                budgetBytes / 3,
                 ADMISSION_TIMEOUT,
                 Duration.ofMillis(100),
                 10L << 30);

@@ -41,7 +41,7 @@ public final class PipelineFactory {
                 new AtomicLong(),
                 config,
                 createAdmission(environment, config, tasks),
-                new LoadMemory(environment.scheduler(), pool, config.memoryBudgetBytes()),
+                new LoadMemory(environment.scheduler(), pool, config.memoryBudgetBytes(), config.maxLateWriteBytes()),
                 new EncoderCache(),
                 tasks);
         lastPushNanos = environment.scheduler().getNanoTime() - RECENT_PUSH_NANOS;
@@ -111,6 +111,10 @@ public final class PipelineFactory {
     /// Runs `task` on a worker, with the scratch memory that pipelines use.
     public <T> CompletableFuture<T> submitTask(Function<TaskWorkspace, T> task) {
         return context.tasks().submitTask(/* isBacklog= */ false, task);
+    }
+
+    public LoadMemory getMemory() {
+        return context.memory();
     }
 
     public long getUsedMemoryBytes() {

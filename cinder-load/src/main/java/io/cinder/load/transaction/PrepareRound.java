@@ -13,6 +13,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.node.PeerWriteQueue;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
 import java.time.Duration;
@@ -93,7 +94,9 @@ final class PrepareRound {
         startNanos = scheduler.getNanoTime();
         resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
         for (PrepareDestination destination : destinations.values()) {
-            if (!context.postQuorumBudget().isExhausted(destination.nodeId)) {
+            // A node that is too far behind gets only the requests that a majority needs, and repairs the rest.
+            PeerWriteQueue queue = getWriteQueue(destination);
+            if (!queue.isLagging() && context.memory().allowsLateWrite(queue.getLateBytes())) {
                 sendRequest(destination);
             }
         }
@@ -123,7 +126,9 @@ final class PrepareRound {
         resendTimer = scheduler.schedule(context.config().resendInterval(), this::resendRequests);
         for (PrepareDestination destination : destinations.values()) {
             boolean isQueued = destination.runningCallCount > 0
-                    && context.backlogDetector().isQueued(destination.nodeId, destination.lastCallNanos);
+                    && getWriteQueue(destination)
+                            .isQueued(
+                                    destination.lastCallNanos, context.config().resendInterval());
             if (!isQueued && !getAwaitedIndexes(destination).isEmpty()) {
                 sendRequest(destination);
             }
@@ -151,7 +156,7 @@ final class PrepareRound {
                 callNode(destination.nodeId, destination.createRequest(transactionId)),
                 scheduler,
                 response -> {
-                    context.backlogDetector().recordResponse(destination.nodeId, callNanos);
+                    getWriteQueue(destination).recordResponse(callNanos);
                     context.node().peerHealth().recordResponse(destination.nodeId, callNanos);
                     handleResponse(destination, response);
                 },
@@ -263,11 +268,16 @@ final class PrepareRound {
     private void endCall(PrepareDestination destination) {
         destination.runningCallCount--;
         if (result.isDone() && destination.runningCallCount == 0) {
-            context.postQuorumBudget().removeRequest(destination);
+            getWriteQueue(destination).removeLateWrite(destination);
+            context.memory().addLateWriteBytes(-destination.getSizeBytes());
             if (--pendingDestinationCount == 0) {
                 latenessTimer.cancel();
             }
         }
+    }
+
+    private PeerWriteQueue getWriteQueue(PrepareDestination destination) {
+        return context.node().peerHealth().getWriteQueue(destination.nodeId);
     }
 
     /// Returns the tablets that lack a majority and to which `destination` could still add its vote.
@@ -325,7 +335,8 @@ final class PrepareRound {
         for (PrepareDestination destination : destinations.values()) {
             destination.releaseSegments();
             if (destination.runningCallCount > 0) {
-                context.postQuorumBudget().addRequest(destination);
+                getWriteQueue(destination).addLateWrite(destination, destination.getSizeBytes());
+                context.memory().addLateWriteBytes(destination.getSizeBytes());
                 pendingDestinationCount++;
             }
         }

@@ -7,6 +7,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.admission.LoadMemory;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
@@ -23,9 +24,7 @@ import org.slf4j.LoggerFactory;
 record TransactionContext(
         NodeContext node,
         TransactionConfig config,
-        PostQuorumBudget postQuorumBudget,
-        BacklogDetector backlogDetector,
-
+        LoadMemory memory,
         RunningTransactions running,
         Counter droppedPrepares,
         Counter deferredPrepares) {

@@ -6,8 +6,7 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
-import io.cinder.core.memory.MemoryShare;
-import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.admission.LoadMemory;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
@@ -34,7 +33,8 @@ public final class TransactionFactory {
     private final TwoPhaseTransactions twoPhaseTransactions;
     private long lastRequestNumber;
 
-    public TransactionFactory(NodeContext node, TransactionConfig config, PrometheusRegistry registry) {
+    public TransactionFactory(
+            NodeContext node, TransactionConfig config, LoadMemory memory, PrometheusRegistry registry) {
         Counter deferredPrepares = Counter.builder()
                 .name("cinder_load_paced_rounds_total")
                 .help("Prepares that a replica deferred until compaction makes room")
@@ -45,17 +45,8 @@ public final class TransactionFactory {
                 .help("Prepares beyond the majority that were not sent to a slow node")
                 .withoutExemplars()
                 .register(registry);
-        Scheduler scheduler = node.environment().scheduler();
-
         this.context = new TransactionContext(
-                node,
-                config,
-                new PostQuorumBudget(
-                        scheduler, node.environment().memory().getPool(MemoryShare.LOAD), config.maxPostQuorumBytes()),
-                new BacklogDetector(scheduler, config.resendInterval()),
-                new RunningTransactions(),
-                droppedPrepares,
-                deferredPrepares);
+                node, config, memory, new RunningTransactions(), droppedPrepares, deferredPrepares);
         node.rpc().registerReceiver(ReportOpenTransactions.class, (_, report) -> context.abortOrphans(report));
         this.metadata = node.metadata();
         this.twoPhaseTransactions = new TwoPhaseTransactions(context, this);

@@ -324,6 +324,7 @@ class LoadPipelineTest {
                 chunkBytes,
                 BUDGET_BYTES / 8,
                 BUDGET_BYTES,
+                BUDGET_BYTES / 3,
                 Duration.ofSeconds(3),
                 Duration.ofMillis(100),
                 maxInputBytes);

@@ -39,8 +39,9 @@ abstract class PushTestBase {
     static final int LARGE_ROW_COUNT = 10_000;
     static final byte[] LARGE_BODY = TestRows.createCsv(LARGE_ROW_COUNT);
     static final LoadConfig CONFIG = new LoadConfig(
-            TransactionConfig.forHeap(8 << 20),
-            new PipelineConfig(64 << 10, 0, 16 << 20, Duration.ofSeconds(3), Duration.ofMillis(100), Long.MAX_VALUE),
+            TransactionConfig.DEFAULT,
+            new PipelineConfig(
+                    64 << 10, 0, 16 << 20, 512 << 10, Duration.ofSeconds(3), Duration.ofMillis(100), Long.MAX_VALUE),
             PushConfig.DEFAULT);
 
     final List<SimulatedProcess> processes = new ArrayList<>();

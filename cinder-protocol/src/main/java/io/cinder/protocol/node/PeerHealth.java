@@ -36,6 +36,7 @@ public final class PeerHealth {
     private final Function<NodeId, Optional<NodeDescriptor>> findNode;
     private final Map<NodeId, Long> suspicionNanosByNode = new HashMap<>();
     private final Map<NodeId, Response> lastResponses = new HashMap<>();
+    private final Map<NodeId, PeerWriteQueue> writeQueues = new HashMap<>();
     private Consumer<NodeId> suspicionListener = _ -> {};
 
     public PeerHealth(Scheduler scheduler, Function<NodeId, Optional<NodeDescriptor>> findNode) {
@@ -58,6 +59,10 @@ public final class PeerHealth {
     /// @param requestNanos when the answered request was sent
     public void recordResponse(NodeId nodeId, long requestNanos) {
         lastResponses.put(nodeId, new Response(requestNanos, scheduler.getNanoTime()));
+    }
+
+    public PeerWriteQueue getWriteQueue(NodeId nodeId) {
+        return writeQueues.computeIfAbsent(nodeId, _ -> new PeerWriteQueue(scheduler));
     }
 
     public Status getStatus(NodeId nodeId) {

@@ -118,11 +118,13 @@ record ClusterSettings(
     }
 
     private static LoadConfig drawLoadConfig(RandomGenerator random) {
-        LoadConfig defaults = LoadConfig.forMachine(random.nextBoolean() ? 256 << 10 : 64 << 20, 2);
+        long maxLateWriteBytes = random.nextBoolean() ? 16 << 10 : 4 << 20;
+        LoadConfig defaults = LoadConfig.forMachine(64 << 20, 2);
         var pipeline = new PipelineConfig(
                 /* chunkBytes= */ 256 << random.nextInt(5),
                 /* mergeBytes= */ random.nextInt(4 << 10),
                 /* memoryBudgetBytes= */ 16 << 20,
+                maxLateWriteBytes,
                 defaults.pipeline().admissionTimeout(),
                 defaults.pipeline().stallTimeout(),
                 defaults.pipeline().maxInputBytes());

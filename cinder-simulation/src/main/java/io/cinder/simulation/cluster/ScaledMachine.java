@@ -67,6 +67,7 @@ public final class ScaledMachine {
                         /* chunkBytes= */ (4 << 20) / SCALE,
                         /* mergeBytes= */ (16 << 20) / SCALE,
                         pipeline.memoryBudgetBytes(),
+                        pipeline.maxLateWriteBytes(),
                         pipeline.admissionTimeout(),
                         pipeline.stallTimeout(),
                         pipeline.maxInputBytes()),
