@@ -72,5 +72,4 @@ Single runs at 5467045: 6 nodes of 2 GB on 8 vCPUs, clients on 8 others, 30 part
 | 480 gateways, a tenth of them slow | 718 (748) | 14% | 544 (116) | 526 (157) |
 | 480 gateways, all processes killed (b982e40; the restarted servers shared the clients' cores, and a fault test the disk) | 493 (451) | -7% | 1,600 (259) | 2,823 (233) |
 
-Every batch loaded once, no query failed, and no live push was retried. Progress holds, but live latency does not, and it grows with the number of
-connections. It has not been profiled with 2,000.
+Every batch loaded once, no query failed, and no live push was retried. [burst-latency.md](burst-latency.md) continues with the latency.
