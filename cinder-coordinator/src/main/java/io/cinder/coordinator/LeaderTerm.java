@@ -171,7 +171,8 @@ final class LeaderTerm {
                         .findReport(heartbeat.incarnation().nodeId())
                         .orElseThrow()
                         .needsAllSizes(),
-                state.feed().getLastEventIndex(heartbeat.incarnation().nodeId()));
+                state.feed().getLastEventIndex(heartbeat.incarnation().nodeId()),
+                routineTasks.renewIdlePoll(heartbeat.incarnation(), batcher.getLogTimeMillis()));
     }
 
     List<GetClusterStatus.NodeStatus> describeNodes() {

@@ -52,7 +52,9 @@ public record NodeServices(
                     loader.transactions());
             var _ = new FileTaskRunner(
                     context, config.fileTasks(), fileSources, storage.getPieceMerger(), backups, registry);
-            new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
+            RoutineLoadService routineLoads =
+                    new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
+            storage.addHeartbeatListener(routineLoads::recordHeartbeat);
             return new NodeServices(context, storage, loader, pushes, engine);
         });
     }

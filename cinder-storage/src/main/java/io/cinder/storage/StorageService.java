@@ -6,6 +6,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.correction.PollPurgePass;
 import io.cinder.protocol.fileload.FetchPiece;
 import io.cinder.protocol.fileload.StagePieces;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.replica.AnnounceMerge;
 import io.cinder.protocol.replica.ClaimMerge;
@@ -41,8 +42,10 @@ import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDevice;
 import io.cinder.storage.store.StorageDisk;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +75,7 @@ public final class StorageService {
     private final StorageMetrics metrics;
     private final PieceMerger pieceMerger;
     private final CompletableFuture<CinderException> termination = new CompletableFuture<>();
+    private final List<Consumer<Heartbeat.Response>> heartbeatListeners = new ArrayList<>();
 
     /// Creates an engine that stores all replicas in the data directory of the process.
     public StorageService(NodeContext context, StorageConfig config, PrometheusRegistry registry) {
@@ -161,6 +165,10 @@ public final class StorageService {
         return termination;
     }
 
+    public void addHeartbeatListener(Consumer<Heartbeat.Response> listener) {
+        heartbeatListeners.add(listener);
+    }
+
     private void registerLoadHandlers() {
         var fetcher = new PendingSegmentFetcher(scheduler, replicas, pending, peers, config.repair());
         var prepares = new PrepareHandler(
@@ -201,7 +209,12 @@ public final class StorageService {
             maintenance.addJob(reclaimer::reclaimFiles);
         }
         maintenance.addJob(metrics::refreshStatistics);
-        var heartbeats = new HeartbeatSender(context, replicas, subscriber::recordEventIndex, this::handleFencing);
+        addHeartbeatListener(response -> subscriber.recordEventIndex(response.eventIndex()));
+        var heartbeats = new HeartbeatSender(
+                context,
+                replicas,
+                response -> heartbeatListeners.forEach(listener -> listener.accept(response)),
+                this::handleFencing);
         maintenance.addJob(() -> heartbeats.sendHeartbeat(
                 subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics()));
     }

@@ -248,7 +248,8 @@ final class FakeCoordinator {
                 incarnationsByNonce.size(),
                 null,
                 fullReport != 0 && fullReport < known.firstSequenceNumber(),
-                events.size());
+                events.size(),
+                /* hasNoRoutineTasks= */ true);
     }
 
     private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {

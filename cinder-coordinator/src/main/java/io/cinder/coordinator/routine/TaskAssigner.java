@@ -3,6 +3,7 @@ package io.cinder.coordinator.routine;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks.Assignment;
@@ -62,6 +63,20 @@ public final class TaskAssigner {
         return new PollRoutineTasks.Response(jobs.streamActiveJobs()
                 .flatMap(job -> findAssignment(job, nodeId).stream())
                 .toList());
+    }
+
+    /// Counts a heartbeat as a poll if both that poll and its response would be empty, and returns whether it did.
+    public boolean renewIdlePoll(NodeIncarnation node, long logTimeMillis) {
+        Poll poll = pollsByNode.get(node.nodeId());
+        if (poll == null
+                || !poll.request().equals(new PollRoutineTasks(node, List.of()))
+                || !nodes.getNode(node.nodeId()).isActive()
+                || jobs.streamActiveJobs()
+                        .anyMatch(job -> findAssignment(job, node.nodeId()).isPresent())) {
+            return false;
+        }
+        pollsByNode.put(node.nodeId(), new Poll(poll.request(), logTimeMillis));
+        return true;
     }
 
     public ListRoutineTasks.Response listTasks() {

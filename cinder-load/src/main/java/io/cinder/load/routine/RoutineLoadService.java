@@ -2,6 +2,7 @@ package io.cinder.load.routine;
 
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.Loader;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.routine.JobEpoch;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks.Assignment;
@@ -16,6 +17,8 @@ public final class RoutineLoadService {
     private final TaskContext context;
     private final Map<Long, ConsumerTask> tasksByJob = new TreeMap<>();
     private final Map<JobEpoch, TopicMonitor> monitorsByEpoch = new LinkedHashMap<>();
+    private boolean leaderReportsNoTasks;
+    private boolean isPollingSuspended;
 
     public RoutineLoadService(
             Loader loader, EventLog.Connector connector, RoutineLoadConfig config, PrometheusRegistry registry) {
@@ -26,6 +29,15 @@ public final class RoutineLoadService {
     public RoutineLoadService start() {
         pollAssignments();
         return this;
+    }
+
+    /// A node without tasks polls only when a heartbeat's response asks for it, which saves an idle node's CPU time.
+    public void recordHeartbeat(Heartbeat.Response response) {
+        leaderReportsNoTasks = response.hasNoRoutineTasks();
+        if (isPollingSuspended && !leaderReportsNoTasks) {
+            isPollingSuspended = false;
+            pollAssignments();
+        }
     }
 
     private void pollAssignments() {
@@ -48,7 +60,10 @@ public final class RoutineLoadService {
     }
 
     private void schedulePoll() {
-        context.getScheduler().schedule(context.config().pollInterval(), this::pollAssignments);
+        isPollingSuspended = leaderReportsNoTasks && tasksByJob.isEmpty() && monitorsByEpoch.isEmpty();
+        if (!isPollingSuspended) {
+            context.getScheduler().schedule(context.config().pollInterval(), this::pollAssignments);
+        }
     }
 
     private void updateTasks(List<Assignment> assignments) {

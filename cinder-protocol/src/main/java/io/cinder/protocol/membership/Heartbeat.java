@@ -50,10 +50,12 @@ public record Heartbeat(
     /// @param position the last entry that the leader has applied; null before feature level 2
     /// @param needsAllSizes the last full report went to another leader
     /// @param eventIndex the log index of the newest publish event for the node, or 0 if the leader knows none
+    /// @param hasNoRoutineTasks the node need not poll for routine load tasks until a later response clears this
     public record Response(
             boolean needsAllGaps,
             long metadataVersion,
             @Nullable CommittedPosition position,
             boolean needsAllSizes,
-            long eventIndex) {}
+            long eventIndex,
+            boolean hasNoRoutineTasks) {}
 }

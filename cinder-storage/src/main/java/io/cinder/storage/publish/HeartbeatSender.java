@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +28,7 @@ public final class HeartbeatSender {
 
     private final NodeContext context;
 
-    private final LongConsumer onEventIndex;
+    private final Consumer<Heartbeat.Response> onResponse;
     private final Consumer<CinderException> onFenced;
     private final SizeReporter sizes;
     private long sequenceNumber;
@@ -40,12 +39,14 @@ public final class HeartbeatSender {
     private long refreshedMetadataVersion = -1;
     private boolean refreshingMetadata;
 
-    /// @param onEventIndex receives [Heartbeat.Response#eventIndex]
     /// @param onFenced is called if a later incarnation of this node has registered
     public HeartbeatSender(
-            NodeContext context, ReplicaStore replicas, LongConsumer onEventIndex, Consumer<CinderException> onFenced) {
+            NodeContext context,
+            ReplicaStore replicas,
+            Consumer<Heartbeat.Response> onResponse,
+            Consumer<CinderException> onFenced) {
         this.context = context;
-        this.onEventIndex = onEventIndex;
+        this.onResponse = onResponse;
         this.onFenced = onFenced;
         this.sizes = new SizeReporter(replicas);
     }
@@ -92,7 +93,7 @@ public final class HeartbeatSender {
         sending = false;
         acknowledgedSequenceNumber = response.needsAllGaps() ? 0 : sequenceNumber;
         acknowledgedGaps = reportedGaps;
-        onEventIndex.accept(response.eventIndex());
+        onResponse.accept(response);
         if (response.needsAllSizes()) {
             sizes.startFullReport();
         }
