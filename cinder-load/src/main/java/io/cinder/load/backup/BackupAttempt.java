@@ -124,7 +124,6 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                     CompletableFuture<?> commit = task.isCommitted()
                             ? CompletableFuture.allOf()
                             : services.transactions()
-                                    .getTwoPhaseTransactions()
                                     .beginRestore(task)
                                     .thenCompose(transaction -> loadTablet(task, index, transaction));
                     return commit.thenApply(_ -> new FilesCopied(

@@ -1,5 +1,6 @@
 package io.cinder.load.transaction;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
@@ -7,9 +8,12 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.load.admission.LoadMemory;
+import io.cinder.protocol.backup.BackupJobSpec;
+import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
@@ -59,6 +63,25 @@ public final class TransactionFactory {
     /// Makes one request to the coordinator if the cached metadata is current.
     public CompletableFuture<BeginOutcome> beginTransaction(TransactionRequest request) {
         return callWithTable(request, this::sendBegin);
+    }
+
+    /// Begins a load into a staged table, which the cached metadata lacks.
+    public CompletableFuture<LoadTransaction> beginRestore(BackupTask.RestoreTablet task) {
+        BackupJobSpec spec = task.spec();
+        var request = new TransactionRequest(
+                spec.databaseName(), task.table().getName(), null, spec.userName(), spec.timeout(), LoadSource.RESTORE);
+        BeginTransaction begin = createBegin(request, task.table().id());
+        var partition = new PartitionSnapshot(
+                task.partition(), new long[task.partition().tablets().size()], false, 0);
+        var table = new TableSnapshot(
+                task.table(), 0, 0, ImmutableSortedMap.of(task.partition().key(), partition), List.of());
+        return context.running()
+                .trackBegin(
+                        begin,
+                        context.callCoordinator(begin)
+                                .thenApply(outcome -> new ReserveTransaction.Response(outcome, false)))
+                .thenApply(response -> new LoadTransaction(
+                        context, ((BeginTransaction.Started) response.outcome()).transactionId(), table, null, null));
     }
 
     /// Runs `call` with the table that `request` names, and with a begin request for it.

@@ -2,23 +2,16 @@ package io.cinder.load.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableSortedMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.pipeline.FingerprintHasher;
-import io.cinder.protocol.backup.BackupJobSpec;
-import io.cinder.protocol.backup.BackupTask;
-import io.cinder.protocol.metadata.PartitionSnapshot;
-import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadCounters;
-import io.cinder.protocol.transaction.LoadSource;
-import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.FinishWrite;
 import io.cinder.protocol.twophase.GetTransactionStatus;
@@ -267,24 +260,5 @@ public final class TwoPhaseTransactions {
 
     private static TwoPhaseState getState(TransactionStatus status) {
         return requireNonNull(status.progress()).state();
-    }
-
-    /// Begins a load into a staged table, which the cached metadata lacks.
-    public CompletableFuture<LoadTransaction> beginRestore(BackupTask.RestoreTablet task) {
-        BackupJobSpec spec = task.spec();
-        var request = new TransactionRequest(
-                spec.databaseName(), task.table().getName(), null, spec.userName(), spec.timeout(), LoadSource.RESTORE);
-        BeginTransaction begin = factory.createBegin(request, task.table().id());
-        var partition = new PartitionSnapshot(
-                task.partition(), new long[task.partition().tablets().size()], false, 0);
-        var table = new TableSnapshot(
-                task.table(), 0, 0, ImmutableSortedMap.of(task.partition().key(), partition), List.of());
-        return context.running()
-                .trackBegin(
-                        begin,
-                        context.callCoordinator(begin)
-                                .thenApply(outcome -> new ReserveTransaction.Response(outcome, false)))
-                .thenApply(response -> new LoadTransaction(
-                        context, ((BeginTransaction.Started) response.outcome()).transactionId(), table, null, null));
     }
 }
