@@ -1,5 +1,6 @@
 package io.cinder.query;
 
+import com.google.common.collect.Iterators;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.NodeId;
@@ -8,6 +9,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.ViewDefinition;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -47,6 +49,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,6 +69,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     private final Map<String, ViewDescriptor> views = new HashMap<>();
     private final Map<TabletId, List<Segment>> segments = new TreeMap<>();
     private final AtomicInteger openSnapshotCount = new AtomicInteger();
+    private final Map<TabletId, Workers> diskWorkers = new HashMap<>();
     private Catalog cachedCatalog = Catalog.EMPTY;
     private boolean corruptsNextRead;
     private int corruptionReportCount;
@@ -206,6 +210,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                     tabletId,
                     IntStream.range(bucket, bucket + 3)
                             .mapToObj(index -> new NodeId(index % nodes.size()))
+                            .distinct()
                             .toList(),
                     List.of()));
         }
@@ -214,6 +219,14 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                 new long[bucketCount],
                 schema.hasSharedTablets(),
                 0);
+    }
+
+    /// Assigns the tablets of a table to `disks` in turn.
+    void assignDisks(String tableName, List<Workers> disks) {
+        Iterator<Workers> nextDisks = Iterators.cycle(disks);
+        for (PartitionSnapshot partition : tables.get(tableName).partitions().values()) {
+            partition.descriptor().tablets().forEach(tablet -> diskWorkers.put(tablet.id(), nextDisks.next()));
+        }
     }
 
     /// Flips a bit in the next range that any node reads from a load segment.
@@ -236,6 +249,11 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
             @Override
             public List<SegmentSelection> openSegments() {
                 return selectVersions(segments.get(tabletId), VersionSet.ofRange(1, version));
+            }
+
+            @Override
+            public Optional<Workers> findWorkers() {
+                return Optional.ofNullable(diskWorkers.get(tabletId));
             }
 
             @Override

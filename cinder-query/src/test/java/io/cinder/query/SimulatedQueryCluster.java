@@ -47,7 +47,7 @@ final class SimulatedQueryCluster {
 
     SimulatedQueryCluster(long seed, QueryConfig config, List<Integer> clusterEpochs) {
         simulation = new Simulation(seed);
-        processes = IntStream.range(0, 4)
+        processes = IntStream.range(0, clusterEpochs.size())
                 .mapToObj(index -> simulation.addProcess("node-" + index))
                 .toList();
         tables = new InMemoryTables(
@@ -63,12 +63,16 @@ final class SimulatedQueryCluster {
     }
 
     static QuerySession createSession(@Nullable Integer replicaNumber, boolean storesResult) {
+        return createSession(replicaNumber, storesResult, Duration.ofDays(1));
+    }
+
+    static QuerySession createSession(@Nullable Integer replicaNumber, boolean storesResult, Duration timeout) {
         return new QuerySession(
                 "db",
                 "root",
                 ZoneOffset.UTC,
                 replicaNumber,
-                Duration.ofDays(1),
+                timeout,
                 (_, _, _) -> {},
                 SessionValues.NONE,
                 new QueryCancellation(),

@@ -67,6 +67,9 @@ final class JoinOperator implements Operator {
             isLeftFinished = leftBatch == null;
             output = leftBatch == null ? readUnmatchedRightRows() : new Probe(leftBatch);
             batch = output.readBatch();
+            if (batch == null && !isLeftFinished && context.timeSlice().isExpired()) {
+                return ColumnBatch.create(plan.getTypes(), 0);
+            }
         }
         return batch;
     }

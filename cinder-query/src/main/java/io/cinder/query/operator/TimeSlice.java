@@ -24,6 +24,10 @@ public final class TimeSlice {
         startNanos = nanoClock.getAsLong();
     }
 
+    public void expire() {
+        startNanos = nanoClock.getAsLong() - DURATION_NANOS;
+    }
+
     public boolean isExpired() {
         return nanoClock.getAsLong() - startNanos >= DURATION_NANOS;
     }

@@ -1,33 +1,64 @@
 package io.cinder.query.scan;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Workers;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// The unread row groups of a scan, which its tasks share. Thread-safe.
 ///
 /// A task reads one tablet after another. When no unopened tablet remains, it helps with those of the other tasks, so
-/// a scan of one large tablet is parallel too.
+/// a scan of one large tablet is parallel too. It reads each disk in the workers of that disk, so one that hangs blocks
+/// no scan of the others. It moves only when its disk is exhausted, and concurrent tasks take different disks.
 final class RowGroupQueue {
     private final ChunkCache cache;
     private final RowGroupSelector selector;
-    private final List<Tablet> tablets;
-    private final AtomicInteger nextTabletIndex = new AtomicInteger();
+    /// The first has the node's workers, which are also those of its disk if it has only one.
+    private final List<DiskQueue> disks;
+    private final AtomicInteger nextDiskIndex = new AtomicInteger();
 
     record RowGroup(TabletSnapshot snapshot, SegmentSelection selection, CachedSegment segment, int index) {}
 
-    RowGroupQueue(List<OpenTablet> openTablets, ChunkCache cache, RowGroupSelector selector) {
+    private record DiskQueue(Workers workers, List<Tablet> tablets, AtomicInteger nextTabletIndex) {
+        DiskQueue(Workers workers) {
+            this(workers, new ArrayList<>(), new AtomicInteger());
+        }
+
+        boolean isEmpty() {
+            return tablets.stream().allMatch(tablet -> tablet.isExhausted);
+        }
+
+        Tablet takeNextTablet() {
+            return tablets.get(nextTabletIndex.getAndIncrement() % tablets.size());
+        }
+    }
+
+    RowGroupQueue(List<OpenTablet> openTablets, Workers nodeWorkers, ChunkCache cache, RowGroupSelector selector) {
         this.selector = selector;
         this.cache = cache;
-        tablets = openTablets.stream().map(Tablet::new).toList();
+        Map<Workers, DiskQueue> disksByWorkers = new LinkedHashMap<>();
+        disksByWorkers.put(nodeWorkers, new DiskQueue(nodeWorkers));
+        for (OpenTablet tablet : openTablets) {
+            Workers workers = tablet.snapshot().findWorkers().orElse(nodeWorkers);
+            disksByWorkers.computeIfAbsent(workers, DiskQueue::new).tablets().add(new Tablet(tablet));
+        }
+        disks = List.copyOf(disksByWorkers.values());
     }
 
     boolean isEmpty() {
-        return tablets.stream().allMatch(tablet -> tablet.isExhausted);
+        return disks.stream().allMatch(DiskQueue::isEmpty);
+    }
+
+    List<Workers> listWorkers() {
+        return Lists.transform(disks, DiskQueue::workers);
     }
 
     Cursor openCursor() {
@@ -36,17 +67,35 @@ final class RowGroupQueue {
 
     /// The position of one task.
     final class Cursor {
+        private DiskQueue disk = disks.getFirst();
         private @Nullable Tablet tablet;
 
-        /// Returns null once all row groups are taken. Blocks.
+        /// Returns the workers in which [#takeRowGroup] belongs.
+        Workers getWorkers() {
+            return disk.workers();
+        }
+
+        /// Returns null once all row groups of the current disk are taken. Blocks.
         @Nullable
         RowGroup takeRowGroup() {
             RowGroup rowGroup = tablet == null ? null : tablet.takeRowGroup();
-            while (rowGroup == null && !isEmpty()) {
-                tablet = tablets.get(nextTabletIndex.getAndIncrement() % tablets.size());
+            while (rowGroup == null && !disk.isEmpty()) {
+                tablet = disk.takeNextTablet();
                 rowGroup = tablet.takeRowGroup();
             }
             return rowGroup;
+        }
+
+        /// Returns false if no disk has row groups left.
+        boolean moveToNextDisk() {
+            while (!isEmpty()) {
+                disk = disks.get(Math.floorMod(nextDiskIndex.getAndIncrement(), disks.size()));
+                if (!disk.isEmpty()) {
+                    tablet = null;
+                    return true;
+                }
+            }
+            return false;
         }
     }
 

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ final class ScanExecution {
     /// A task can hold one row group, so a small heap gets fewer tasks.
     private static final long TASK_MEMORY_BYTES = 32 << 20;
 
+    private record SliceResult(ScanTask task, List<ByteBuffer> batches) {}
+
     private final Environment environment;
     private final ScanWorkers workers;
     private final ScanRequest.Start request;
@@ -54,6 +58,9 @@ final class ScanExecution {
 
     /// The runs of tasks for the page that is being computed.
     private final List<CompletableFuture<Boolean>> taskRuns = new ArrayList<>();
+    /// The tasks that wait for a thread, by run index. The queue of a stalled disk must not keep them reachable.
+    private final Map<Integer, ScanTask> queuedTasks = new ConcurrentHashMap<>();
+
     private final Queue<ByteBuffer> unsentBatches = new ArrayDeque<>();
     private long unsentBytes;
     private @Nullable RowGroupQueue rowGroups;
@@ -85,6 +92,7 @@ final class ScanExecution {
                     reserveBroadcastRows();
                     rowGroups = new RowGroupQueue(
                             tablets,
+                            workers.getNodeWorkers(),
                             cache,
                             new RowGroupSelector(PlanNode.Gather.findScan(request.fragment()), request.clusterEpoch()));
                     tasks.add(createTask());
@@ -119,14 +127,23 @@ final class ScanExecution {
     void close() {
         isClosed = true;
         doublingTimer.cancel();
+        for (int runIndex = 0; runIndex < taskRuns.size(); runIndex++) {
+            if (queuedTasks.remove(runIndex) != null) {
+                taskRuns.get(runIndex).completeExceptionally(createClosedFailure());
+            }
+        }
         Futures.addCallback(currentPage, environment.scheduler(), _ -> releaseResources(), _ -> releaseResources());
     }
 
     /// Any thread may call this.
     private void checkOpen() {
         if (isClosed) {
-            throw new CinderException(ErrorCode.TIMEOUT, "The scan has expired or its caller has closed it");
+            throw createClosedFailure();
         }
+    }
+
+    private static CinderException createClosedFailure() {
+        return new CinderException(ErrorCode.TIMEOUT, "The scan has expired or its caller has closed it");
     }
 
     /// Each task builds its own hash tables from these rows.
@@ -186,7 +203,8 @@ final class ScanExecution {
             if (!requireNonNull(rowGroups).isEmpty()) {
                 boolean isMergeCheap = memory.getUsedBytes() <= MERGED_BYTES_PER_INTERVAL * ++elapsedIntervalCount;
                 long targetCount = isMergeCheap ? Math.min(2L * tasks.size(), maxTaskCount) : 0;
-                while (tasks.size() < targetCount && workers.hasIdleThread()) {
+                while (tasks.size() < targetCount
+                        && workers.hasIdleThread(requireNonNull(rowGroups).listWorkers())) {
                     tasks.add(createTask());
                     runTask(tasks.getLast(), maxPageBytes);
                 }
@@ -206,27 +224,39 @@ final class ScanExecution {
 
     private void runTask(ScanTask task, int maxPageBytes) {
         taskRuns.add(new CompletableFuture<>());
-        runTimeSlice(task, maxPageBytes, 0, taskRuns.getLast());
+        runTimeSlice(task, maxPageBytes, 0, taskRuns.size() - 1);
     }
 
     /// @param earlierBytes what the earlier slices of this run have returned
-    private void runTimeSlice(ScanTask task, int maxPageBytes, long earlierBytes, CompletableFuture<Boolean> run) {
-        var _ = workers.submitTask(() -> cpuMeter.measureWork(() -> task.readBatches(maxPageBytes)))
-                .whenComplete((batches, failure) -> {
-                    if (failure != null) {
-                        run.completeExceptionally(failure);
+    private void runTimeSlice(ScanTask task, int maxPageBytes, long earlierBytes, int runIndex) {
+        CompletableFuture<Boolean> run = taskRuns.get(runIndex);
+        queuedTasks.put(runIndex, task);
+        var _ = workers.submitTask(task.getWorkers(), () -> readSlice(runIndex, maxPageBytes))
+                .whenComplete((slice, failure) -> {
+                    if (failure != null || isClosed) {
+                        run.completeExceptionally(failure != null ? failure : createClosedFailure());
                         return;
                     }
-                    long sizeBytes =
-                            batches.stream().mapToLong(ByteBuffer::remaining).sum();
-                    unsentBatches.addAll(batches);
+                    long sizeBytes = slice.batches().stream()
+                            .mapToLong(ByteBuffer::remaining)
+                            .sum();
+                    unsentBatches.addAll(slice.batches());
                     unsentBytes += sizeBytes;
-                    if (task.isFinished() || earlierBytes + sizeBytes >= maxPageBytes) {
+                    if (slice.task().isFinished() || earlierBytes + sizeBytes >= maxPageBytes) {
                         run.complete(true);
                     } else {
-                        runTimeSlice(task, maxPageBytes, earlierBytes + sizeBytes, run);
+                        runTimeSlice(slice.task(), maxPageBytes, earlierBytes + sizeBytes, runIndex);
                     }
                 });
+    }
+
+    /// Blocks.
+    private SliceResult readSlice(int runIndex, int maxPageBytes) {
+        ScanTask task = queuedTasks.remove(runIndex);
+        if (task == null) {
+            throw createClosedFailure();
+        }
+        return new SliceResult(task, cpuMeter.measureWork(() -> task.readBatches(maxPageBytes)));
     }
 
     /// Also waits for the tasks that are added meanwhile.

@@ -3,6 +3,7 @@ package io.cinder.query.scan;
 import com.google.common.base.Suppliers;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.runtime.Workers;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.EncodedBatches;
 import io.cinder.query.operator.ExecutionContext;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 
 /// Runs a fragment over the row groups that it takes from a scan's queue. One thread at a time.
 final class ScanTask {
+    private final RowGroupQueue.Cursor cursor;
     private final MemoryAccount memory;
     private final StepProfile profile;
     private final TimeSlice timeSlice;
@@ -30,16 +32,21 @@ final class ScanTask {
     private boolean isFinished;
 
     ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context, LongSupplier nanoClock) {
+        cursor = rowGroups.openCursor();
         memory = context.memory();
         profile = context.profile();
         timeSlice = context.timeSlice();
         var factory = new OperatorFactory(
                 context,
                 nanoClock,
-                (scan, scanContext) ->
-                        new TabletScanOperator((PlanNode.TabletScan) scan, rowGroups.openCursor(), scanContext),
+                (scan, scanContext) -> new TabletScanOperator((PlanNode.TabletScan) scan, cursor, scanContext),
                 tasks -> tasks.forEach(Runnable::run));
         operator = Suppliers.memoize(() -> factory.createOperator(fragment));
+    }
+
+    /// Returns the workers for its next time slice.
+    Workers getWorkers() {
+        return cursor.getWorkers();
     }
 
     boolean isFinished() {

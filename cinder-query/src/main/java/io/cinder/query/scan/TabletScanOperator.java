@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads row groups for as long as its cursor finds any, and reports damaged segments.
 final class TabletScanOperator implements Operator {
+    private final PlanNode.TabletScan scan;
     private final RowGroupQueue.Cursor cursor;
     private final ExecutionContext context;
     private final RowGroupReader reader;
@@ -17,6 +18,7 @@ final class TabletScanOperator implements Operator {
     private Operator batches = EMPTY;
 
     TabletScanOperator(PlanNode.TabletScan scan, RowGroupQueue.Cursor cursor, ExecutionContext context) {
+        this.scan = scan;
         this.cursor = cursor;
         this.context = context;
         this.reader = new RowGroupReader(scan, context);
@@ -34,6 +36,11 @@ final class TabletScanOperator implements Operator {
         }
     }
 
+    private ColumnBatch endTimeSlice() {
+        context.timeSlice().expire();
+        return ColumnBatch.create(scan.getTypes(), 0);
+    }
+
     private @Nullable ColumnBatch readRows() {
         while (true) {
             context.checkActive();
@@ -43,7 +50,7 @@ final class TabletScanOperator implements Operator {
                 rowGroup = null;
                 rowGroup = cursor.takeRowGroup();
                 if (rowGroup == null) {
-                    return null;
+                    return cursor.moveToNextDisk() ? endTimeSlice() : null;
                 }
                 batches = reader.openRowGroup(rowGroup);
             } else if (batch.getRowCount() > 0 || context.timeSlice().isExpired()) {

@@ -159,8 +159,9 @@ public final class DiskFailureDetector {
                 LOG.error("disk={} has failed; its replicas will be rebuilt on the other disks", disk.getName());
                 disk.markFailed();
                 replicas.maskUnavailableRowsets(replicas.getReplicas());
-                // Scans read all disks from the same threads.
-                sharedWorkers.replaceThreads(WorkClass.QUERY);
+                // The disk can also block backups, and scans of the replicas that it shares with another disk.
+                sharedWorkers.replaceThreads(WorkClass.BULK);
+                probes.forEach(other -> other.disk.getEnvironment().workers().replaceThreads(WorkClass.QUERY));
             }
             case FAILED -> {
                 LOG.warn("disk={} works again", disk.getName());

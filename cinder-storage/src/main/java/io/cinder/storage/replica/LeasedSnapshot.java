@@ -3,11 +3,13 @@ package io.cinder.storage.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Workers;
 import io.cinder.storage.file.FileLease;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /// A snapshot that leases the files of its rowsets. It is created on the event loop; any thread may then use it.
 final class LeasedSnapshot implements TabletSnapshot {
@@ -41,6 +43,14 @@ final class LeasedSnapshot implements TabletSnapshot {
             }
         }
         return opened;
+    }
+
+    @Override
+    public Optional<Workers> findWorkers() {
+        return rowsets.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        replica.getDisk(rowsets.getFirst()).getEnvironment().workers());
     }
 
     @Override

@@ -149,6 +149,11 @@ public final class Replica {
     }
 
     /// Keeps the current [#getRowsets] readable.
+    /// Any thread may call this.
+    StorageDisk getDisk(Rowset rowset) {
+        return segments.getDisk(rowset);
+    }
+
     FileLease leaseRowsets() {
         return rowsets.openLease();
     }

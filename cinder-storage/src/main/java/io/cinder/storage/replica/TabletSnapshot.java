@@ -2,13 +2,18 @@ package io.cinder.storage.replica;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Workers;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.List;
+import java.util.Optional;
 
 /// One replica at one version. Its segments stay readable until [#close]. Any thread may call it.
 public interface TabletSnapshot extends AutoCloseable {
     /// Returns exactly the rows of the snapshot's versions. It may block, so it belongs in a worker.
     List<SegmentSelection> openSegments();
+
+    /// Returns the workers of the disk with its oldest rowset. In these, a read that hangs delays no other disk.
+    Optional<Workers> findWorkers();
 
     /// Returns whether `failure` of a read means that the stored bytes may be corrupt or unreadable.
     static boolean isDamage(CinderException failure) {
