@@ -126,6 +126,8 @@ class FileLoadFaultTest {
     void mergesThousandsOfPiecesPerTablet() {
         submitJob("nightly", formatRows(30_000), 2_400, null);
         assertThat(awaitCommit().progress().counters().loadedRowCount()).isEqualTo(30_000);
+        assertThat(cluster.getCoordinators().getFirst().readGauge("cinder_coordinator_replicas"))
+                .isEqualTo(hasSharedTablets ? 90 : 9);
     }
 
     @Test

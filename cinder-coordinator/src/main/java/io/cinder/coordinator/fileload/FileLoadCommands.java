@@ -49,6 +49,10 @@ public final class FileLoadCommands {
     @TypeId(503)
     record SealFileLoad(TransactionId jobId) implements Command<Empty> {}
 
+    /// Adds the stripes that the [StripeSpread] of a job lacks.
+    @TypeId(241)
+    record SpreadFileLoad(TransactionId jobId) implements Command<Empty> {}
+
     /// Its size follows the number of tablets, not of splits.
     @TypeId(504)
     record CommitFileLoad(long revision, CommitTransaction commit) implements Command<Empty> {}
@@ -89,6 +93,8 @@ public final class FileLoadCommands {
                         .ifPresent(job -> jobs.recordResult(job, command.splitIndex(), command.result())));
         handlers.addInternalCommand(
                 SealFileLoad.class, command -> jobs.findJob(command.jobId()).ifPresent(this::createPartitions));
+        handlers.addInternalCommand(
+                SpreadFileLoad.class, command -> jobs.findJob(command.jobId()).ifPresent(this::addStripes));
         handlers.addInternalCommand(
                 CommitFileLoad.class,
                 command -> jobs.findJob(command.commit().transactionId())
@@ -207,6 +213,17 @@ public final class FileLoadCommands {
                     ErrorCode.INVALID_OPTION,
                     "overwrite_snapshot=%d is later than the current snapshot %d".formatted(snapshot, logIndex));
         }
+    }
+
+    private void addStripes(FileLoadJob job) {
+        TableState table = catalog.getTable(job.getDefinition().table().id());
+        List<PartitionState> partitions =
+                job.getSpec().overwrite() == null ? job.findPartitions(table) : jobs.getStagedPartitions(job);
+        StripeSpread spread = job.getSpread();
+        allocator.checkCapacity(
+                table.getDescriptor().definition(),
+                partitions.stream().mapToInt(spread::countMissingStripes).sum());
+        partitions.forEach(partition -> allocator.addStripes(partition, spread.countMissingStripes(partition)));
     }
 
     private void createPartitions(FileLoadJob job) {

@@ -114,14 +114,15 @@ final class FileLoadDriver extends JobDriver {
     private void planMerges(TableState table) {
         List<PartitionState> partitions = jobs.getStagedPartitions(job);
         if (job.getSpec().overwrite() == null) {
-            Set<Long> keys = job.collectPartitionKeys();
-            partitions = keys.stream()
-                    .flatMap(key -> table.findPartition(key).stream())
-                    .toList();
-            if (partitions.size() < keys.size()) {
+            partitions = job.findPartitions(table);
+            if (partitions.size() < job.collectPartitionKeys().size()) {
                 logDecision(new SealFileLoad(job.getId()));
                 return;
             }
+        }
+        if (partitions.stream().anyMatch(partition -> job.getSpread().countMissingStripes(partition) > 0)) {
+            logDecision(new FileLoadCommands.SpreadFileLoad(job.getId()));
+            return;
         }
         if (mergePhase == null || mergePhase.getRevision() != job.getRevision()) {
             mergePhase = new MergePhase(context, job);

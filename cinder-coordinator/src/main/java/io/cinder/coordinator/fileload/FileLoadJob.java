@@ -2,6 +2,8 @@ package io.cinder.coordinator.fileload;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TransactionId;
@@ -43,6 +45,7 @@ final class FileLoadJob {
     private final List<FileSplit> splits;
     private final @Nullable SplitLoaded[] results;
     private long revision;
+    private @Nullable StripeSpread spread;
 
     FileLoadJob(Definition definition) {
         this.definition = definition;
@@ -83,6 +86,7 @@ final class FileLoadJob {
 
     void setResult(int splitIndex, long resultRevision, SplitLoaded result) {
         results[splitIndex] = result;
+        spread = null;
         revision = Math.max(revision, resultRevision);
     }
 
@@ -125,6 +129,20 @@ final class FileLoadJob {
         return streamResults()
                 .flatMap(result -> result.partitionKeys().stream())
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /// Returns those partitions of [#collectPartitionKeys] that exist.
+    List<PartitionState> findPartitions(TableState table) {
+        return collectPartitionKeys().stream()
+                .flatMap(key -> table.findPartition(key).stream())
+                .toList();
+    }
+
+    StripeSpread getSpread() {
+        if (spread == null) {
+            spread = new StripeSpread(this);
+        }
+        return spread;
     }
 
     LoadCounters sumCounters() {

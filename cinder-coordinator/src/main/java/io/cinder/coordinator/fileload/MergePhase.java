@@ -55,7 +55,9 @@ final class MergePhase {
 
     private record ReplicaKey(NodeIncarnation node, TabletId tabletId) {}
 
-    private record QueuedTablet(long partitionKey, FileTask.Bucket bucket) {}
+    private record Stripe(PartitionState partition, int index) {}
+
+    private record QueuedTablet(Stripe stripe, FileTask.Bucket bucket) {}
 
     private final SchedulerContext context;
     private final FileLoadJob job;
@@ -66,7 +68,7 @@ final class MergePhase {
     private final Set<ReplicaKey> mergedReplicas = new HashSet<>();
     private final Map<NodeId, Deque<QueuedTablet>> queues = new TreeMap<>();
 
-    /// The stripe that takes the rows of each partition, also if another is added meanwhile.
+    /// The stripes that take the rows of each partition, also if another is added meanwhile.
     private final Map<PartitionState, List<TabletState>> stripes = new HashMap<>();
 
     /// The tablets that have pieces; empty for a table without shared tablets.
@@ -102,13 +104,7 @@ final class MergePhase {
         queues.clear();
         assignedTabletIds.clear();
         tablets = partitions.stream()
-                .flatMap(partition ->
-                        stripes
-                                .computeIfAbsent(
-                                        partition,
-                                        _ -> partition.getWriteStripe(
-                                                job.getId().value()))
-                                .stream())
+                .flatMap(partition -> selectTablets(partition).stream())
                 .filter(this::mayHavePieces)
                 .toList();
         boolean hasQuorum = true;
@@ -204,6 +200,12 @@ final class MergePhase {
                         .toList());
     }
 
+    private List<TabletState> selectTablets(PartitionState partition) {
+        return stripes.computeIfAbsent(
+                partition,
+                _ -> job.getSpread().selectTablets(partition, job.getId().value()));
+    }
+
     private boolean mayHavePieces(TabletState tablet) {
         return sharedTabletIndexesByPartitionKey.isEmpty()
                 || sharedTabletIndexesByPartitionKey.containsEntry(
@@ -225,7 +227,8 @@ final class MergePhase {
             return;
         }
         var queued = new QueuedTablet(
-                tablet.getPartition().getKey(), new FileTask.Bucket(getBucketIndex(tablet), tablet.getId(), source));
+                new Stripe(tablet.getPartition(), job.getSpread().getStripeIndex(tablet)),
+                new FileTask.Bucket(getBucketIndex(tablet), tablet.getId(), source));
         for (ReplicaKey replica : unmerged) {
             if (!startNanosByMergingReplica.containsKey(replica)) {
                 Deque<QueuedTablet> queue =
@@ -251,10 +254,13 @@ final class MergePhase {
     }
 
     private Assignment createAssignment(NodeRecord node, Deque<QueuedTablet> queue) {
-        long partitionKey = queue.element().partitionKey();
+        Stripe stripe = queue.element().stripe();
+        long partitionKey = stripe.partition().getKey();
         int maxCount = Math.clamp(queue.size() / MIN_TASKS_PER_NODE, 1, MAX_TABLETS_PER_TASK);
         List<FileTask.Bucket> buckets = new ArrayList<>();
-        while (buckets.size() < maxCount && !queue.isEmpty() && queue.element().partitionKey() == partitionKey) {
+        while (buckets.size() < maxCount
+                && !queue.isEmpty()
+                && queue.element().stripe().equals(stripe)) {
             buckets.add(queue.remove().bucket());
             TabletId tabletId = buckets.getLast().tabletId();
             assignedTabletIds.add(tabletId);
@@ -262,8 +268,7 @@ final class MergePhase {
                     new ReplicaKey(node.descriptor().incarnation(), tabletId),
                     context.scheduler().getNanoTime());
         }
-        List<FileTask.StagedSplit> splits = job.streamResults()
-                .filter(result -> result.partitionKeys().contains(partitionKey))
+        List<FileTask.StagedSplit> splits = job.getSpread().listSplits(stripe.partition(), stripe.index()).stream()
                 .map(result -> new FileTask.StagedSplit(
                         result.attemptId(), context.findLiveHolders(result), result.sharedTabletIndexes()))
                 .filter(split -> buckets.stream().anyMatch(bucket -> split.mayHavePieces(bucket.index())))

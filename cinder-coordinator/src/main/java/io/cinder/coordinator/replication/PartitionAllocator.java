@@ -75,9 +75,15 @@ public final class PartitionAllocator {
 
     /// Like [#createPartition], with `stripeCount` stripes.
     public void createStripedPartition(TableState table, long key, int stripeCount) {
-        PartitionState partition = createPartition(table, key);
-        for (int count = 1; count < stripeCount; count++) {
-            assignReplicas(table, tablets.addStripe(partition, createPlacer().placeNextStripe(partition)));
+        addStripes(createPartition(table, key), stripeCount - 1);
+    }
+
+    /// The command has called [#checkCapacity], with one partition for each stripe.
+    public void addStripes(PartitionState partition, int stripeCount) {
+        for (int count = 0; count < stripeCount; count++) {
+            assignReplicas(
+                    partition.getTable(),
+                    tablets.addStripe(partition, createPlacer().placeNextStripe(partition)));
         }
     }
 

@@ -25,6 +25,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
@@ -72,6 +73,18 @@ class FileLoadTest {
                 .isInstanceOfSatisfying(
                         ClientException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo("LABEL_CONFLICT"));
+    }
+
+    @Test
+    void spreadsManySplitsOverNewStripes() throws IOException {
+        cluster.getClient()
+                .executeStatement(
+                        database, "CREATE TABLE ids (id BIGINT) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1");
+        writeFile("a.csv", IntStream.range(100, 190).mapToObj(id -> id + "\n").collect(Collectors.joining()));
+
+        assertThat(loadIds("first_load", false)).containsExactly("90|13005", "2 tablets");
+        assertThat(loadIds("second_load", false)).containsExactly("180|26010", "3 tablets");
+        assertThat(loadIds("third_load", true)).containsExactly("90|13005", "2 tablets");
     }
 
     @Test
@@ -303,6 +316,21 @@ class FileLoadTest {
         for (LocalProcess process : cluster.getLocalCluster().getProcesses()) {
             assertThat(process.getLogFile()).content().doesNotContain(secret);
         }
+    }
+
+    private List<String> loadIds(String label, boolean overwrites) {
+        cluster.getClient()
+                .executeStatement(
+                        database,
+                        "LOAD LABEL %s (DATA INFILE ('file://%s/a.csv') INTO TABLE ids) PROPERTIES ('split_size' = '4', 'overwrite' = '%s')"
+                                .formatted(label, directory, overwrites));
+        assertThat(new RemoteFileLoad(cluster.getClient(), database, label)
+                        .waitUntilEnded(_ -> {})
+                        .errorMessage())
+                .isEmpty();
+        return List.of(
+                cluster.queryRows(database, "SELECT COUNT(*), SUM(id) FROM ids").getFirst(),
+                cluster.queryRows(database, "SHOW TABLETS FROM ids").size() + " tablets");
     }
 
     private void writeFile(String name, String contents) throws IOException {
