@@ -17,6 +17,12 @@ public interface Disk {
 
     boolean exists(String path) throws IOException;
 
+    default long getFileSizeBytes(String path) throws IOException {
+        try (DiskFile file = openFile(path)) {
+            return file.getSizeBytes();
+        }
+    }
+
     /// Creates a directory and its missing parents, durably.
     void createDirectories(String path) throws IOException;
 

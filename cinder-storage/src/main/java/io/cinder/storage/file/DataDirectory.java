@@ -1,15 +1,14 @@
 package io.cinder.storage.file;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.cinder.core.runtime.Disk;
-import io.cinder.core.runtime.DiskFile;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 public final class DataDirectory {
     private static final String DIRECTORY = "data";
+    private static final int NUMBER_DIGIT_COUNT = 12;
 
     final int diskIndex;
     final Scheduler scheduler;
@@ -56,14 +56,9 @@ public final class DataDirectory {
             if (parsed == null) {
                 continue;
             }
-            try (DiskFile opened = disk.openFile(formatPath(parsed.number(), parsed.kind()))) {
-                var file = new DataFile(this, parsed.number(), parsed.kind(), opened.getSizeBytes());
-                // Recovery repeats this call after an I/O error.
-                if (!fileTable.containsFile(file)) {
-                    fileTable.addFile(file);
-                }
-                nextFileNumber.accumulateAndGet(file.getNumber() + 1, Math::max);
-            }
+            long sizeBytes = disk.getFileSizeBytes(formatPath(parsed.number(), parsed.kind()));
+            fileTable.addFile(new DataFile(this, parsed.number(), parsed.kind(), sizeBytes));
+            nextFileNumber.accumulateAndGet(parsed.number() + 1, Math::max);
         }
     }
 
@@ -143,7 +138,7 @@ public final class DataDirectory {
     }
 
     static String formatPath(long number, FileKind kind) {
-        return String.format(Locale.ROOT, "%s/%012d%s", DIRECTORY, number, kind.getExtension());
+        return DIRECTORY + "/" + Strings.padStart(Long.toString(number), NUMBER_DIGIT_COUNT, '0') + kind.getExtension();
     }
 
     /// Moves `file` to `targetPath`, or deletes it if that is null.

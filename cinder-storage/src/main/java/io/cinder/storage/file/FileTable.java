@@ -80,10 +80,12 @@ public final class FileTable {
         return files.containsKey(file.getNumber());
     }
 
+    /// Ignores a known file, because recovery lists the directory again after an I/O error.
     void addFile(DataFile file) {
-        files.put(file.getNumber(), file);
-        activeFiles.put(file.getNumber(), file);
-        addFileBytes(file.getSizeBytes());
+        if (files.putIfAbsent(file.getNumber(), file) == null) {
+            activeFiles.put(file.getNumber(), file);
+            addFileBytes(file.getSizeBytes());
+        }
     }
 
     void activateFile(DataFile file) {

@@ -67,6 +67,11 @@ public final class LocalDisk implements Disk, Closeable {
     }
 
     @Override
+    public long getFileSizeBytes(String path) throws IOException {
+        return Files.size(resolvePath(path));
+    }
+
+    @Override
     public synchronized void createDirectories(String path) throws IOException {
         if (lockFile == null || !exists(LOCK_FILE_NAME)) {
             lockRoot();
