@@ -103,6 +103,12 @@ over 30 partitions waits for one or two replica sets, and for a third across gen
 A third of the simulation's seeds add stripes. Seed 118 then failed to converge in 60 s: it had 26 balancing moves of 2 s each, and
 a quota of one. These seeds now have at least the default quota.
 
-Limits: one file load fills one stripe, whatever its size; the model has only pushes. A partition has at most 4,096 tablets.
+One file load first filled one stripe. For 3 TB in 32 buckets, the tablets of 16 GB take a target 54 s each, which a rebuild
+can afford. But one thread merges each tablet's 94 GB of input: 24 minutes at the [measured](file-load-staging.md) 66 MB/s, and 32
+beside pushes. `StripeSpread` now divides the splits among nine stripes, for 3.5 minutes by the same calculation. Nodes needed
+no change, because a merge task already lists its splits. Reusing the last nine stripes was rejected: nightly loads into one
+partition would grow their tablets to 90 GB.
+
+Limits: the model has only pushes. A partition has at most 4,096 tablets.
 A snapshot carries the versions of all tablets of each changed partition. The model omits the target's last checkpoint, up to
 15 s on such a node.

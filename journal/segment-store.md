@@ -84,7 +84,35 @@ files. A probe that took 9 s counted as a success, so such a disk was never fail
 - A first draft gave a file load a new index when its staging disk failed. A missing piece means a bucket without rows, so
   that would have lost rows silently. The index now outlives the file.
 
+## Scans of a stalled disk
+
+Scans read all disks from one pool, so one stalled disk blocked them all.
+
+| Option | Outcome |
+|---|---|
+| A limit on the tasks per disk | Rejected on paper: a scan of all disks holds a permit of each while it waits for one |
+| Separate tasks for each disk | Rejected on paper: each has its own groups and hash tables |
+| A task ends its time slice when its disk is exhausted, and continues in the workers of the next | Chosen. One disk needs no further hand-over |
+
+A real node had three tmpfs disks. A file lease blocked the `open` of one data file, on which 12 queries then waited. Three
+queries of the other disks had no answer after 5 s before the change, and took 0.3 to 0.8 s after it, on a saturated machine.
+With that disk full, all 45 pushes succeeded, and the counts were exact after a restart. My first runs proved nothing:
+placement by free space had left the small disk empty.
+
+## The start of a large node
+
+Thread CPU seconds of recovery alone, in three alternating cold JVMs. The 336,000 files were links to seven cached inodes.
+
+| Phase | Opening each file for its size | One `stat`, and no `String.format` |
+|---|---|---|
+| Decode the checkpoint | 0.24, 0.17, 0.16 | 0.23, 0.17, 0.16 |
+| List the directory | 3.37, 3.49, 4.08 | 2.16, 1.88, 2.38 |
+| Restore the rowsets | 0.39, 0.53, 0.44 | 0.38, 0.40, 0.37 |
+
+The `stat` stays, because a node must not report the versions of a truncated file. Disks are listed in parallel.
+
 ## Limits
 
-Scans read all disks from one pool, so a disk that hangs can block them until it is failed and the pool is replaced.
+A replica that spans disks is scanned in the workers of its first. Merges, repairs and backups have slots per node, which a
+slow disk can occupy.
 Existing replicas do not move to an added disk. A checkpoint is still encoded whole, in a worker.
