@@ -200,7 +200,18 @@ public final class StorageService {
         maintenance.addJob(() -> segments.getDisks().forEach(StorageDisk::runMaintenance));
         var cleaner = new PendingPartCleaner(context, replicas, pending, config.pendingCheckInterval());
         maintenance.addJob(() -> cleaner.cleanParts(subscriber.getAppliedIndex()));
-        maintenance.addJob(() -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes()));
+        addHeartbeatListener(response -> subscriber.recordEventIndex(response.eventIndex()));
+        var heartbeats = new HeartbeatSender(
+                context,
+                replicas,
+                response -> heartbeatListeners.forEach(listener -> listener.accept(response)),
+                this::handleFencing);
+        Runnable sendHeartbeat = () -> {
+            if (lifecycle.isServing()) {
+                heartbeats.sendHeartbeat(subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics());
+            }
+        };
+        maintenance.addJob(() -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes(), sendHeartbeat));
         maintenance.addJob(repairs::startDueRepairs);
         maintenance.addJob(compactor::startDueMerges);
         for (StorageDisk disk : segments.getDisks()) {
@@ -209,14 +220,7 @@ public final class StorageService {
             maintenance.addJob(reclaimer::reclaimFiles);
         }
         maintenance.addJob(metrics::refreshStatistics);
-        addHeartbeatListener(response -> subscriber.recordEventIndex(response.eventIndex()));
-        var heartbeats = new HeartbeatSender(
-                context,
-                replicas,
-                response -> heartbeatListeners.forEach(listener -> listener.accept(response)),
-                this::handleFencing);
-        maintenance.addJob(() -> heartbeats.sendHeartbeat(
-                subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics()));
+        maintenance.addJob(sendHeartbeat);
     }
 
     private void addComponents() {

@@ -74,17 +74,20 @@ public final class Checkpointer {
     /// Skips the interval after a repair, because a move or a rolling restart waits until its result is durable.
     ///
     /// @param repairedBytes the total so far
-    public void writeCheckpointIfDue(long repairedBytes) {
+    /// @param afterRepair runs after a checkpoint that follows a repair
+    public void writeCheckpointIfDue(long repairedBytes, Runnable afterRepair) {
+        boolean coversRepair = false;
         List<StorageDisk> dueDisks = new ArrayList<>();
         for (StorageDisk disk : segments.listOnlineDisks()) {
             boolean hasRepaired = repairedBytes != checkpointedRepairedBytes.getOrDefault(disk, 0L);
             if (getDiskCheckpointer(disk).isDue(hasRepaired ? Duration.ZERO : interval)) {
                 checkpointedRepairedBytes.put(disk, repairedBytes);
                 dueDisks.add(disk);
+                coversRepair |= hasRepaired;
             }
         }
         if (!dueDisks.isEmpty()) {
-            var _ = writeRound(startRound(), dueDisks);
+            var _ = writeRound(startRound(), dueDisks).thenRun(coversRepair ? afterRepair : () -> {});
         }
     }
 
