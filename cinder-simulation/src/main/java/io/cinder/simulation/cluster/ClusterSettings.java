@@ -67,13 +67,11 @@ record ClusterSettings(
     private static CoordinatorConfig drawCoordinatorConfig(RandomGenerator random) {
         int nodeTimeoutMillis = random.nextInt(1500, 4000);
         boolean addsStripes = nodeTimeoutMillis % 3 == 0;
-        // Stripes give four times the tablets, which balancing then moves four at a time instead of one.
-        int minIncomingCount = addsStripes ? 16 : 1;
         return new CoordinatorConfig(
                 /* taskInterval= */ Duration.ofMillis(400),
                 /* nodeTimeout= */ Duration.ofMillis(nodeTimeoutMillis),
                 /* replacementGracePeriod= */ Duration.ofMillis(random.nextInt(3000)),
-                /* maxIncomingReplicasPerNode= */ minIncomingCount - 1 + random.nextInt(1, 8),
+                /* maxIncomingReplicasPerNode= */ random.nextInt(1, 8),
                 /* tabletRemovalDelay= */ Duration.ofMillis(random.nextInt(3000)),
                 /* historyRetention= */ Duration.ofSeconds(random.nextInt(5, 60)),
                 /* snapshotRetention= */ Duration.ofSeconds(12),
