@@ -128,10 +128,9 @@ final class LeaderTerm {
                         usage,
                         moves,
                         config.nodeTimeout()),
-                moves,
                 new StripePlanner(usage, config.targetTabletBytes()),
                 new MoveSupervisor(
-                        state.nodes(), state.tablets(), heartbeats, preparedParts, config.tabletRemovalDelay()),
+                        state.nodes(), state.tablets(), heartbeats, preparedParts, moves, config.tabletRemovalDelay()),
                 routineTasks::runPass,
                 new LabelSweeper(state.labels(), state.catalog(), environment.random()),
                 nowMillis -> state.tabletRemover()

@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
-import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /// The moves that this leader has decided but not started, and the placement after them. Each pass starts those that
 /// fit their target's quota, by reason and then in the order in which they were added.
-public final class MovePlan implements LeaderTask {
+public final class MovePlan {
     /// Decommissioning may use half of a node's quota and balancing a quarter, so that a rebuild never waits for them.
     public enum Reason {
         REBUILD(1),
@@ -71,10 +71,12 @@ public final class MovePlan implements LeaderTask {
     }
 
     /// A move stays in the plan until its command has been applied, so that it is always in the plan or the state.
-    @Override
-    public List<Command<?>> planCommands(long logTimeMillis) {
+    ///
+    /// @param finishingCounts the moves to each node that end with the preceding commands
+    List<Command<?>> planStarts(Multiset<NodeId> finishingCounts) {
         var commands = new ArrayList<Command<?>>();
         Multiset<NodeId> incomingCounts = tablets.countIncomingReplicas();
+        Multisets.removeOccurrences(incomingCounts, finishingCounts);
         for (Queue<Move> queue : queues.values()) {
             for (Iterator<Move> iterator = queue.iterator();
                     iterator.hasNext() && commands.size() < MoveSupervisor.TARGET_COMMANDS_PER_PASS; ) {

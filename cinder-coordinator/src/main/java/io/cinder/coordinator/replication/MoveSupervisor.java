@@ -1,18 +1,21 @@
 package io.cinder.coordinator.replication;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
+import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/// Takes each running replica move to its next step, whatever started it.
+/// Takes each running replica move to its next step, and starts the planned ones for which that leaves room.
 public final class MoveSupervisor implements LeaderTask {
     /// Keeps one pass's commands within a few milliseconds.
     static final int TARGET_COMMANDS_PER_PASS = 512;
@@ -21,6 +24,7 @@ public final class MoveSupervisor implements LeaderTask {
     private final TabletDirectory tablets;
     private final HeartbeatTracker heartbeats;
     private final PreparedPartRepairer preparedParts;
+    private final MovePlan plan;
     private final Duration removalDelay;
 
     /// @param removalDelay how long a replaced replica stays for the queries that were routed to it
@@ -29,7 +33,9 @@ public final class MoveSupervisor implements LeaderTask {
             TabletDirectory tablets,
             HeartbeatTracker heartbeats,
             PreparedPartRepairer preparedParts,
+            MovePlan plan,
             Duration removalDelay) {
+        this.plan = plan;
         this.nodes = nodes;
         this.tablets = tablets;
         this.heartbeats = heartbeats;
@@ -40,9 +46,13 @@ public final class MoveSupervisor implements LeaderTask {
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
         var commands = new ArrayList<Command<?>>();
+        Multiset<NodeId> finishingCounts = HashMultiset.create();
         for (TabletState tablet : tablets.getMovingTablets()) {
             TabletPlacement placement = tablet.getPlacement();
-            planFinish(placement).ifPresent(commands::add);
+            planFinish(placement).ifPresent(finish -> {
+                commands.add(finish);
+                finishingCounts.add(finish.incoming().holder().nodeId());
+            });
             for (TabletPlacement.Outgoing outgoing : placement.outgoing()) {
                 if (isRemovable(placement, outgoing, logTimeMillis)) {
                     commands.add(new ReplicaMoves.RemoveOutgoing(
@@ -53,6 +63,7 @@ public final class MoveSupervisor implements LeaderTask {
                 break;
             }
         }
+        commands.addAll(plan.planStarts(finishingCounts));
         return commands;
     }
 

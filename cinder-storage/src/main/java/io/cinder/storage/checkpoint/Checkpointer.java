@@ -42,7 +42,7 @@ public final class Checkpointer {
     private final LongSupplier appliedIndex;
     private final List<DiskCheckpointer> diskCheckpointers;
     private final Map<StorageDisk, Round> completedRounds = new HashMap<>();
-    private final Map<StorageDisk, Long> checkpointedRepairedBytes = new HashMap<>();
+    private final Map<StorageDisk, Long> checkpointedRepairStamps = new HashMap<>();
     private Round durableRound = Round.NONE;
 
     /// @param appliedIndex supplies the log index through which publish events are applied
@@ -76,12 +76,14 @@ public final class Checkpointer {
     /// @param repairedBytes the total so far
     /// @param afterRepair runs after a checkpoint that follows a repair
     public void writeCheckpointIfDue(long repairedBytes, Runnable afterRepair) {
+        // The move of an empty tablet copies nothing, but waits for a checkpoint too.
+        long repairStamp = repairedBytes + replicas.getEmptyAssignmentCount();
         boolean coversRepair = false;
         List<StorageDisk> dueDisks = new ArrayList<>();
         for (StorageDisk disk : segments.listOnlineDisks()) {
-            boolean hasRepaired = repairedBytes != checkpointedRepairedBytes.getOrDefault(disk, 0L);
+            boolean hasRepaired = repairStamp != checkpointedRepairStamps.getOrDefault(disk, 0L);
             if (getDiskCheckpointer(disk).isDue(hasRepaired ? Duration.ZERO : interval)) {
-                checkpointedRepairedBytes.put(disk, repairedBytes);
+                checkpointedRepairStamps.put(disk, repairStamp);
                 dueDisks.add(disk);
                 coversRepair |= hasRepaired;
             }

@@ -43,6 +43,7 @@ public final class ReplicaStore {
     private final List<Consumer<Replica>> listeners = new ArrayList<>();
     private final SortedMultiset<Integer> segmentCounts = TreeMultiset.create();
     private long totalSegmentCount;
+    private long emptyAssignmentCount;
     private long corruptRowsetCount;
 
     public ReplicaStore(SegmentStore segments) {
@@ -107,10 +108,18 @@ public final class ReplicaStore {
         return replicas.computeIfAbsent(tabletId, _ -> new Replica(tabletId, tableId, segments));
     }
 
+    /// Returns how many new replicas have needed no repair.
+    public long getEmptyAssignmentCount() {
+        return emptyAssignmentCount;
+    }
+
     /// Creates a replica, or updates its peers and published version.
     ///
     /// Rowsets from an earlier assignment of the tablet stay valid, because a version's rows never change.
     public void assignReplica(ReplicaAssignment assignment, NodeId localNodeId) {
+        if (assignment.version() == 0 && !replicas.containsKey(assignment.tabletId())) {
+            emptyAssignmentCount++;
+        }
         Replica replica = getOrCreateReplica(assignment.tabletId(), assignment.tableId());
         replica.setHolders(assignment.holderNodeIds(), localNodeId);
         replica.advancePublishedVersion(assignment.version());
