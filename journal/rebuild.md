@@ -112,3 +112,11 @@ partition would grow their tablets to 90 GB.
 Limits: the model has only pushes. A partition has at most 4,096 tablets.
 A snapshot carries the versions of all tablets of each changed partition. The model omits the target's last checkpoint, up to
 15 s on such a node.
+
+## Waits between moves
+
+With stripes and a quota of one move, simulation seed 118 needed over 60 s for 26 balancing moves. Raising the quota in those seeds hid that,
+and was reverted. A move no longer waits for a periodic heartbeat, for the leader's next pass, or, if its tablet is empty, for the checkpoint interval.
+
+The other timing then showed that the 26% above was luck: the slow source sent 35%, because the ranking used only a source's last delay.
+With a moving average it sends 13%. The ideal is 25%, so that rebuild takes 1.16 times the ideal time instead of 1.4; the model assumes the ideal.

@@ -24,7 +24,8 @@ final class SourceRanking {
     }
 
     void recordDelay(NodeId sourceId, Duration delay) {
-        delayMillis.put(sourceId, delay.toMillis());
+        // The last range of a segment is short, and alone would make a busy source look idle.
+        delayMillis.merge(sourceId, delay.toMillis(), (mean, latest) -> (3 * mean + latest) / 4);
     }
 
     /// Counts an import until `result` completes. The delays of `skippedIds` decay, so that they are tried again.
