@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -115,15 +116,13 @@ public final class DistributedScan {
     }
 
     void start(List<ScanTarget> targets) {
-        Multiset<NodeId> preferredNodeIds = HashMultiset.create();
-        tablets = targets.stream()
-                .map(target -> new ScanTablet(target, preferredNodeIds))
-                .toList();
-        unreadTabletCount = tablets.size();
         nodeCount = (int) targets.stream()
                 .flatMap(target -> target.nodeIds().stream())
                 .distinct()
                 .count();
+        tablets = Streams.zip(targets.stream(), ScanAssigner.assignNodes(targets, nodeCount).stream(), ScanTablet::new)
+                .toList();
+        unreadTabletCount = tablets.size();
         // Only the tablets of nodes that are not ready move. They come last, to see the other nodes' load.
         sendAttempts(
                 tablets.stream()

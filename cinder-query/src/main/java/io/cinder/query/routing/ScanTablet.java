@@ -22,11 +22,9 @@ final class ScanTablet {
     /// The replica that reads this tablet while all are healthy, and so has its chunks cached.
     private final NodeId preferredNodeId;
 
-    /// @param preferredNodeIds those of the scan's earlier tablets; this adds one
-    ScanTablet(ScanTarget target, Multiset<NodeId> preferredNodeIds) {
+    ScanTablet(ScanTarget target, NodeId preferredNodeId) {
         this.target = target;
-        preferredNodeId = Collections.min(target.nodeIds(), Comparator.comparingInt(preferredNodeIds::count));
-        preferredNodeIds.add(preferredNodeId);
+        this.preferredNodeId = preferredNodeId;
     }
 
     NodeId getPreferredNodeId() {
