@@ -6,12 +6,16 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 
-/// The secrets of a new cluster.
+/// The secrets of a cluster.
 public record ClusterCredentials(String clusterSecret, String rootPassword) {
     private static final int SECRET_BYTES = 16;
 
     public static ClusterCredentials generateRandom() {
-        return new ClusterCredentials(generateSecret(), generateSecret());
+        return generateForSecret(generateSecret());
+    }
+
+    public static ClusterCredentials generateForSecret(String clusterSecret) {
+        return new ClusterCredentials(clusterSecret, generateSecret());
     }
 
     /// Returns the settings that every process needs. They do not contain the password.
