@@ -19,6 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /// One seed's run: safety under faults, progress while one node stays paused, then convergence and cleanup.
 /// Some seeds repeat these phases after a recovery of the coordinators with data loss.
+///
+/// After the faults, each of these requirements must be met within 60 s of virtual time:
+///
+/// - While one node stays paused, every load gets a final answer, the Kafka load catches up, and every other replica
+///   can be read.
+/// - Once it resumes, and without reads, all gaps close and all moves end; no pending data, open transaction or
+///   binding record remains; and all coordinators store the same bytes. Every replica then returns all confirmed rows.
+/// - Once the database is dropped, every node releases all of its segments, and all memory outside its caches.
 public final class ClusterScenario {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterScenario.class);
     private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(20);

@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /// One seed's run on nodes of limited speed: a control with few pushes at a time measures their capacity, and then all
 /// gateways push at once and retry blindly.
+///
+/// Every 20 s must confirm at least 85% as many rows as in the control. Processors and disks have a cost per byte; the
+/// event loop and the network have none.
 final class OverloadScenario {
     private static final Logger LOG = LoggerFactory.getLogger(OverloadScenario.class);
     private static final int CONTROL_BATCH_COUNT = 80;

@@ -7,6 +7,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// One line of a history file.
+///
+/// It is a JSON object whose `event` is the name of the record. `interval` holds its start and end in nanoseconds, on
+/// one clock.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
     @JsonSubTypes.Type(HistoryEvent.Write.class),

@@ -21,6 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// All gateways push their backlog at once and retry blindly. A control loads the same batches a few at a time.
+///
+/// Each gateway has one batch of 1 to 50 times `--batch-size`. It sends the batch to a random node, and repeats that 1
+/// s after each timeout or refusal. Live pushes and queries continue during both runs. The report compares throughput,
+/// CPU time, latency and the share of a second user.
 record ReconnectBurstScenario(BenchContext context) {
 
     /// The ratio of the largest batch to the smallest one, which has the size of a live push.

@@ -15,6 +15,9 @@ import java.util.Locale;
 
 /// A file of `cinder load`, from which its labels follow. A change to a derivation would make a rerun with a newer
 /// release load its files again.
+///
+/// The content labels hash the table name and the first 1, 2, 4, 8, ... data lines after decompression, as many as the
+/// file has. Three more labels, without rows, record its absolute path and its last lines.
 record LoadFile(Path path) {
     /// 160 bits, so that no two files collide.
     private static final int LABEL_HASH_DIGITS = 40;

@@ -24,6 +24,14 @@ import org.slf4j.LoggerFactory;
 ///
 /// A worker loads it, and the event loop then owns it. Changes are durable after [#syncChanges]. After an
 /// `IOException` the object is discarded, and the disk is loaded again.
+///
+/// Each start verifies the checkpoint, restores it and replays the log. The data directory holds:
+///
+/// - `member-0` and `member-1`: two copies of the [MemberMetadata].
+/// - `log-INDEX`: the entries after the snapshot at that index.
+/// - `checkpoints/INDEX`: the RocksDB checkpoints of the current and the previous snapshot.
+/// - `checkpoints/download-ID`: an unfinished download.
+/// - `store`: the working copy of RocksDB, which each start rebuilds.
 final class MemberStorage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(MemberStorage.class);
 

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /// The reverts and deletes of each table. Confined to the event loop.
 ///
 /// They are part of each snapshot and not of any replica, so one takes effect at its log index, whatever disks hold.
+///
+/// A *removal* is a set of transaction IDs, with an optional condition. Each scan request carries those of its table.
 public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// A scan evaluates each predicate for each row that was loaded before it.
     private static final int MAX_DELETE_COUNT = 256;

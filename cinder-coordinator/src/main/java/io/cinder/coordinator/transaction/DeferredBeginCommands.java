@@ -16,6 +16,10 @@ import io.cinder.protocol.transaction.DeferredBegin;
 import java.util.Optional;
 
 /// Applies the commands of pushes that started without a log entry; see [ReservationService].
+///
+/// A short push whose label has no commit and no open attempt logs its begin with its commit, which saves one entry. A
+/// longer one logs its begin by itself. Until then, the label's state is unchanged, and the history has no record of
+/// the attempt. Unused reservations leave gaps between transaction IDs.
 public record DeferredBeginCommands(
         StateStore store, NodeRegistry nodes, CatalogState catalog, OpenTransactions transactions) {
     @TypeId(163)

@@ -32,6 +32,10 @@ import java.util.function.BiConsumer;
 ///
 /// A command whose precondition does not hold changes nothing. Each returns the resulting status, so a repeated
 /// command learns what its first copy did.
+///
+/// The log holds a transaction's manifest after each load. To prepare or commit, any node reads it, collects new
+/// acknowledgements from the current replicas, and logs one entry. A move swaps a replica in only once it holds the
+/// prepared segments, and the old replica stays until all current ones do.
 public final class TwoPhaseCommands {
     /// Two checkpoints of each of 10,000 sink tasks. Their manifests take about 40 MB of heap at 32 tablets each.
     private static final int MAX_TRANSACTION_COUNT = 20_000;

@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /// Stores users and their grants. Nodes enforce them. Confined to the event loop.
+///
+/// Other processes cache the accounts for 500 ms, so a statement that changes one waits that long before it returns.
 public final class UserRegistry {
     /// Every node reads all accounts again after each change, which is about 2 MB at this count.
     private static final int MAX_USER_COUNT = 10_000;

@@ -9,11 +9,29 @@ import java.util.Map;
 ///
 /// A reader skips record components that it does not know, so a process may write or rely on something new only once
 /// the cluster has reached the level that introduced it. The level never decreases, so an outdated copy is safe.
+///
+/// Level 2 adds the features that the changelog marks "after finalizing", and with them:
+///
+/// - Segments: format 2, also for existing tables, with `minSnapshot`.
+/// - Placement: scattered replica sets, `AddStripe`, `SpreadFileLoad`, and probes of suspected nodes.
+/// - The detection of old coordinator disks: a nonce in log entries, `LEADERSHIP` records, `VerifyLogPosition` and the
+///   nodes' `log-position` files.
+/// - Two-phase transactions: the hash of each load, the limit per user, and `TWO_PHASE_EXPIRY` records.
+/// - Routine loads: the table's column names, which `RecordJobColumns` adds to earlier jobs; the checksum of the
+///   record before the start; and whether a job has consumed all partitions.
+/// - Corrections: the version history, several tables in one label record, and the release of removals. A `DELETE`
+///   stores its bound `Expression`, so the names and results of scalar functions must not change.
+/// - Backups: `restoredVersion` in commits, and negative transaction IDs.
+/// - Plans on replicas: joins, `TruncateGroups`, `TopRows`, `MAX_BY`, `MIN_BY`, `REGEXP_REPLACE`, `TIMEDIFF`,
+///   `MAKEDATE`, `%X` and `%V`.
+/// - Password hashes: the SHA-256 verifier.
+///
+/// A node's `scrub` files need no level, because release 0.1.0 ignores them.
 public final class FeatureLevel {
     /// Release 0.1.0, whose processes report no level.
     public static final int LEVEL_1 = 1;
 
-    /// Release 0.2.0. `docs/compatibility.md` lists what it adds.
+    /// Release 0.2.0.
     public static final int LEVEL_2 = 2;
 
     /// The highest level of this release. A new cluster starts at it.

@@ -19,6 +19,15 @@ import java.util.Optional;
 /// A request that names a label may have been delayed until its client reused the label. The answer to it is therefore
 /// a redirect that adds the ID of the label's current transaction. Only a client that still waits follows a redirect,
 /// whatever a proxy does with its connection, and a request with an ID is harmless after any delay.
+///
+/// Without the header `txn_id`, the result depends on whether the label has been reused:
+///
+/// - For a label's first transaction, a rollback, `_cancel` or Doris abort is redirected with `txn_id`, and other
+///   requests run.
+/// - For a later one, a begin is redirected with `previous_txn_id`, and a Doris commit or abort is refused. Other
+///   requests are redirected with `txn_id`: a load, or a prepare or commit before the transaction is prepared, only
+///   after the checks of `ReusedLabelFence`.
+/// - A committed label never names another transaction, so its prepare and commit are not redirected.
 final class TransactionAddressing {
     static final String ID_PARAMETER = "txn_id";
     static final String PREVIOUS_ID_PARAMETER = "previous_txn_id";

@@ -15,6 +15,10 @@ import java.util.List;
 ///     HashKeyIndex := Page{pageCount}
 ///     Page         := (word:int64{firstWord(page + 1) - firstWord(page) + 1}){rowGroupCount} checksum:int32
 ///
+/// A filter has `2 log2(bucketCount)` bits per distinct key. The low 30 bits of a hash choose its bits in the word
+/// `hash * wordCount / 2^64`, and `firstWord(page)` is `page * wordCount / pageCount`. There is no index if the hash
+/// columns lead the sort key, the table has one bucket, or the segment has at most 1,024 rows.
+///
 /// @param pageCount 0 if the segment has no index
 /// @param wordCounts the size of each row group's filter
 record HashKeyIndex(List<Integer> columnIds, int pageCount, int[] wordCounts) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A row group has bounds up to the first column in which its first and last rows differ. A value is a prefix of the
 /// form of [SortKey], which keeps the order, and NULL is empty. They stay encoded, because footers are cached.
+///
+/// That form is the first 32 bytes of a string, or the big-endian stored integer with its sign bit flipped.
 record KeyBounds(byte[] encoded) {
     static final KeyBounds NONE = new KeyBounds(new byte[0]);
 

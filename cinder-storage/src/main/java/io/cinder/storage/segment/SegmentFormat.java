@@ -28,6 +28,23 @@ import java.util.zip.CRC32C;
 /// It is written for tables without shared tablets.
 ///
 /// A segment names no tablet or transaction, so a loader encodes while its transaction and partitions are created.
+///
+/// A row group has up to 65,536 rows, and fewer if they would exceed 8 MiB of fixed-width values or about 2 MiB of
+/// strings. `magic` is `CSEG`. The stored integer of a value depends on its type:
+///
+/// - BOOLEAN and integers: the value.
+/// - DATE and DATETIME: days and microseconds since 1970-01-01.
+/// - DECIMAL: the unscaled value, which is wide above 18 digits.
+/// - FLOAT and DOUBLE: the bits of the double, with the magnitude of a negative value inverted, so that they sort as
+///   integers.
+/// - Strings: dictionary codes, which compare like their strings.
+///
+/// Adding or dropping a column rewrites no segment. An absent column with an ID from `nextColumnId` on was added
+/// later, and reads as its default. One with a lower ID was dropped, and reading it fails.
+///
+/// `minSnapshot` is present once a purge has erased rows. It is `epoch * 2^48 + logIndex` of the first snapshot that
+/// may read the segment, and a merge keeps the maximum. Such a segment may have versions without rows, or no row
+/// group.
 final class SegmentFormat {
     static final int MAGIC = 0x47455343; // "CSEG"
     static final int VERSION = 2;

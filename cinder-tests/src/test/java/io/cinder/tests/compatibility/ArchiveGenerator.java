@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Writes a new [ClusterArchive] with the current code. docs/compatibility.md has the command.
+/// Writes a new [ClusterArchive] with the current code. CONTRIBUTING.md has the command.
 @EnabledIfSystemProperty(named = ArchiveGenerator.NAME_PROPERTY, matches = ".+")
 class ArchiveGenerator {
     static final String NAME_PROPERTY = "cinder.archiveName";

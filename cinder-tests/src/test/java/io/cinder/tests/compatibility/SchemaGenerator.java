@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/// Prints the schemas of all messages and stored records of the release on the class path. docs/compatibility.md has
+/// Prints the schemas of all messages and stored records of the release on the class path. CONTRIBUTING.md has
 /// the command.
 final class SchemaGenerator {
     private static final Set<String> CODEC_FACTORIES =
