@@ -120,6 +120,8 @@ final class CompactionBacklogThrottle {
                     Comparator.comparingLong(
                             waiter -> waiter.part().transactionId().value()));
             waiters.remove(tabletId, oldest);
+            // A resent prepare waits beside the original, and its part must count once.
+            removeGrant(oldest.part());
             addGrant(oldest.part(), oldest.segmentCount());
             oldest.granted().complete(Empty.INSTANCE);
         }

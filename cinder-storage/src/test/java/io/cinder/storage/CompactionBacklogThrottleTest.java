@@ -75,6 +75,20 @@ class CompactionBacklogThrottleTest {
                 .isEmpty();
     }
 
+    @Test
+    void releasesPartWhosePrepareWasResentWhileItWaited() {
+        List<TabletManifest> parts = List.of(new TabletManifest(TABLET, 100, 100));
+        TransactionId resentId = beginLoad();
+        segmentCount = MAX_SEGMENT_COUNT;
+        var _ = throttle.awaitCapacity(resentId, parts);
+        var _ = throttle.awaitCapacity(resentId, parts);
+        segmentCount = 0;
+        simulation.runFor(Duration.ofSeconds(2));
+        segmentCount = 100;
+
+        assertThat(simulation.await(throttle.awaitCapacity(beginLoad(), parts))).isEmpty();
+    }
+
     private TransactionId beginLoad() {
         var transactionId = new TransactionId(++transactionCount);
         pendingIds.add(transactionId);
