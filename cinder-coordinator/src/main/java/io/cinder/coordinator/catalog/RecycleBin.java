@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The dropped databases, tables and partitions that can be recovered. Confined to the event loop.
@@ -90,6 +91,13 @@ public final class RecycleBin {
         return entry.partitionIds().stream()
                 .map(id -> requireNonNull(tablets.getDroppedPartitions().get(id)))
                 .toList();
+    }
+
+    /// Returns them oldest first.
+    public Stream<PartitionState> streamPartitionsRecycledAfter(TableId tableId, long logIndex) {
+        return listTableEntries(tableId).stream()
+                .filter(entry -> entry.stamp().logIndex() > logIndex)
+                .flatMap(entry -> getPartitions(entry).stream());
     }
 
     /// Requires the entry of a partition, or of a table that is not erased.

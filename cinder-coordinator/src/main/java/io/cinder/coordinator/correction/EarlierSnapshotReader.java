@@ -68,9 +68,7 @@ public record EarlierSnapshotReader(
     /// created later, its versions at `logIndex` are 0.
     private NavigableMap<Long, PartitionState> listPartitionsAt(TableState table, long logIndex) {
         NavigableMap<Long, PartitionState> partitions = new TreeMap<>();
-        Stream<PartitionState> recycled = recycleBin.listTableEntries(table.getId()).stream()
-                .filter(entry -> entry.stamp().logIndex() > logIndex)
-                .flatMap(entry -> recycleBin.getPartitions(entry).stream());
+        Stream<PartitionState> recycled = recycleBin.streamPartitionsRecycledAfter(table.getId(), logIndex);
         Stream.concat(recycled, table.copyPartitions().stream())
                 .forEach(partition -> partitions.putIfAbsent(partition.getKey(), partition));
         return partitions;

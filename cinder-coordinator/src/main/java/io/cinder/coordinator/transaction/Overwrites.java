@@ -57,7 +57,7 @@ public final class Overwrites implements CommitCondition {
         stagedPartitions = store.openMap(RecordType.OVERWRITE, StagedPartitions.class);
     }
 
-    /// The new rows may derive from the old ones, so the commit would undo a concurrent load or `DELETE`.
+    /// The new rows may derive from the old ones, so the commit would undo a concurrent load or removal.
     @Override
     public Optional<String> findViolation(OpenTransaction transaction, CommitTransaction commit) {
         Overwrite overwrite = transaction.request().overwrite();
@@ -71,8 +71,16 @@ public final class Overwrites implements CommitCondition {
                         > snapshot) {
             return Optional.of("The table was renamed, or had rows removed or recovered, during the overwrite");
         }
-        List<PartitionState> replaced = listReplacedPartitions(
-                table, overwrite, readStagedPartitions(transaction).keySet());
+        Set<Long> writtenKeys = readStagedPartitions(transaction).keySet();
+        if (recycleBin
+                .streamPartitionsRecycledAfter(table.getId(), snapshot)
+                .map(PartitionState::getKey)
+                .anyMatch(key -> overwrite.scope() == Overwrite.Scope.TABLE
+                        || writtenKeys.contains(key)
+                        || overwrite.partitionKeys().contains(key))) {
+            return Optional.of("A partition was dropped, truncated or replaced during its overwrite");
+        }
+        List<PartitionState> replaced = listReplacedPartitions(table, overwrite, writtenKeys);
         if (replaced.stream().anyMatch(partition -> partition.getLastCommitIndex() > snapshot)) {
             return Optional.of(
                     "A load committed to a partition during its overwrite, which would discard those rows; pause the loads, or use DELETE");
