@@ -6,14 +6,21 @@ import com.google.common.collect.Lists;
 import io.cinder.protocol.backup.BackupJobSpec;
 import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.backup.BackupLabel;
+import io.cinder.protocol.backup.CancelBackupJob;
 import io.cinder.protocol.backup.CreateRepository;
 import io.cinder.protocol.backup.ListBackupJobs;
 import io.cinder.protocol.backup.ReadBackupLabels;
 import io.cinder.protocol.backup.Repository;
 import io.cinder.protocol.backup.RestoredTransactionIds;
+import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitBackup;
+import io.cinder.protocol.backup.SubmitRestore;
+import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.correction.RevertLoads;
+import io.cinder.protocol.ddl.StagingTable;
+import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.routine.RoutineLoadBackup;
 import io.cinder.protocol.transaction.CommitTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +81,25 @@ class BackupSnapshotTest {
         assertThat(readJob().progress().taskCount())
                 .as("a tablet, the labels and the manifest")
                 .isEqualTo(3);
+    }
+
+    @Test
+    void keepsTableOfRunningRestoreThatHasTheNameOfAStagingTable() {
+        String name = StagingTable.createName(cluster.createRequestId(), Duration.ZERO);
+        var source = new SnapshotManifest.Table(
+                table.id(), table.definition().withName(name), List.of(), new RoutineLoadBackup(List.of(), List.of()));
+        var position = new CommittedPosition(new ClusterIdentity(cluster.createRequestId(), 0), 1, 1);
+        cluster.call(new SubmitRestore(
+                cluster.createRequestId(),
+                createBackup().spec(),
+                new SnapshotManifest(position, 0, "retail", List.of(source), List.of(), List.of("labels/0"))));
+
+        cluster.advanceSeconds(15);
+
+        assertThat(readJob().state()).isEqualTo(BackupJobStatus.State.RUNNING);
+        cluster.call(new CancelBackupJob(readJob().id(), "Discards the table"));
+        cluster.group.electReloadedLeader();
+        assertThat(readJob().state()).isEqualTo(BackupJobStatus.State.CANCELLED);
     }
 
     private SubmitBackup createBackup() {

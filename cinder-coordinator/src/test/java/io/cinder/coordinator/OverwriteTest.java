@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.ddl.DropPartition;
+import io.cinder.protocol.ddl.RenameTable;
 import io.cinder.protocol.ddl.StagingTable;
+import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -77,6 +79,24 @@ class OverwriteTest {
     }
 
     @Test
+    void abortsIfAReplacedPartitionIsDroppedMeanwhile() {
+        CommitTransaction overwrite = prepareOverwrite(Overwrite.Scope.WRITTEN_PARTITIONS, 0);
+
+        cluster.call(new DropPartition(cluster.createRequestId(), "retail", "sales", 0, false, false));
+
+        assertThat(cluster.call(overwrite)).isInstanceOf(CommitTransaction.Aborted.class);
+    }
+
+    @Test
+    void abortsIfTheTableIsTruncatedMeanwhile() {
+        CommitTransaction overwrite = prepareOverwrite(Overwrite.Scope.TABLE, 0);
+
+        cluster.call(new TruncateTable(cluster.createRequestId(), "retail", "sales", List.of(), false));
+
+        assertThat(cluster.call(overwrite)).isInstanceOf(CommitTransaction.Aborted.class);
+    }
+
+    @Test
     void refusesRowsOfUnlistedPartition() {
         assertThatThrownBy(() -> prepareOverwrite(Overwrite.Scope.LISTED_PARTITIONS, 2))
                 .hasMessageContaining("does not list");
@@ -84,7 +104,11 @@ class OverwriteTest {
 
     @Test
     void dropsStagingTableOnlyAfterItsTimeout() {
-        cluster.createTable(StagingTable.createName(cluster.createRequestId(), Duration.ofSeconds(9)), 1);
+        String name = StagingTable.createName(cluster.createRequestId(), Duration.ofSeconds(9));
+        cluster.createTable(name, 1);
+        assertThatThrownBy(() -> cluster.call(
+                        new RenameTable(cluster.createRequestId(), "retail", name, "sales", /* swaps= */ true)))
+                .hasMessageContaining("expires");
 
         cluster.advanceSeconds(9);
         assertThat(cluster.readCatalog().tables()).hasSize(2);

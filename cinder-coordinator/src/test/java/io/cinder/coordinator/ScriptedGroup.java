@@ -110,6 +110,19 @@ final class ScriptedGroup {
         electLeader(memberIndex);
     }
 
+    /// A failure would end every coordinator process. It must fail the test, also if only a leader task awaits the
+    /// entry.
+    private static Object applyEntry(Member member, long logIndex, byte[] entry) {
+        try {
+            return member.stateMachine().applyEntry(logIndex, entry);
+        } catch (RuntimeException failure) {
+            member.process().getEnvironment().scheduler().execute(() -> {
+                throw failure;
+            });
+            throw failure;
+        }
+    }
+
     private final class MemberLog implements ReplicatedLog {
         private final int memberIndex;
 
@@ -122,7 +135,7 @@ final class ScriptedGroup {
             return confirmLeadership().thenApply(_ -> {
                 long logIndex = ++lastIndex;
                 return members.stream()
-                        .map(member -> member.stateMachine().applyEntry(logIndex, entry))
+                        .map(member -> applyEntry(member, logIndex, entry))
                         .toList()
                         .get(memberIndex);
             });

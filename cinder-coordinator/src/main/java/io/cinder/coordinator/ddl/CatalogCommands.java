@@ -23,7 +23,6 @@ import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.RenameTable;
-import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -66,9 +65,8 @@ public final class CatalogCommands {
         handlers.addInternalCommand(
                 DropStagingTable.class,
                 command -> catalog.findTable(command.tableId())
-                        .filter(table -> StagingTable.findTimeout(
-                                        table.getDescriptor().getName())
-                                .isPresent())
+                        .filter(table ->
+                                PartitionExpirer.findStagingTimeout(table).isPresent())
                         .ifPresent(table -> dropTable(table, /* force= */ true)));
         handlers.addInternalCommand(
                 ExpirePartition.class,
@@ -149,6 +147,12 @@ public final class CatalogCommands {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
                         "Cannot swap table '%s' with itself".formatted(command.tableName()));
+            }
+            if (PartitionExpirer.findStagingTimeout(table).isPresent()) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Cannot swap table '%s', because the table with that name expires"
+                                .formatted(command.tableName()));
             }
             catalog.setTableNames(ImmutableMap.of(
                     table,

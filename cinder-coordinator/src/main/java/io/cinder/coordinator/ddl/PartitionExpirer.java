@@ -17,6 +17,7 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -25,9 +26,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// Drops the partitions that are older than their table's [PartitionTtl], and abandoned [StagingTable]s. Confined to
-/// the
-/// event loop.
+/// Drops the partitions that are older than their table's [PartitionTtl], and abandoned [StagingTable]s.
+/// Confined to the event loop.
 ///
 /// Age counts from the clock or from the end of the newest partition, whichever is earlier. So neither a clock
 /// that jumps forward nor a row with a future date can drop current data by itself.
@@ -68,9 +68,16 @@ public final class PartitionExpirer implements LeaderTask {
                 .toList();
     }
 
+    /// A table of a running restore is no [StagingTable], whatever its name.
+    static Optional<Duration> findStagingTimeout(TableState table) {
+        return table.isStaged()
+                ? Optional.empty()
+                : StagingTable.findTimeout(table.getDescriptor().getName());
+    }
+
     private Stream<Command<?>> planStagingTableDrops(long logTimeMillis) {
         return catalog.streamTables()
-                .filter(table -> StagingTable.findTimeout(table.getDescriptor().getName())
+                .filter(table -> findStagingTimeout(table)
                         .flatMap(timeout -> table.findCreation()
                                 .filter(creation -> logTimeMillis - creation.logTimeMillis() > timeout.toMillis()))
                         .isPresent())

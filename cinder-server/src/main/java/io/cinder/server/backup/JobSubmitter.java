@@ -11,6 +11,7 @@ import io.cinder.protocol.backup.BackupJobSpec;
 import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.backup.SubmitRestore;
+import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.server.sql.InformationSchema;
@@ -43,13 +44,19 @@ record JobSubmitter(StatementContext context, RepositoryFiles files) {
         Catalog catalog = context.readCatalog();
         DatabaseId databaseId = catalog.getDatabase(spec.databaseName()).id();
         Stream<TableDescriptor> tables = statement.tableNames().isEmpty()
-                ? catalog.tables().stream().filter(table -> table.databaseId().equals(databaseId))
+                ? catalog.tables().stream()
+                        .filter(table -> table.databaseId().equals(databaseId)
+                                && StagingTable.findTimeout(table.getName()).isEmpty())
                 : statement.tableNames().stream().map(name -> catalog.getTable(spec.databaseName(), name));
         files.checkSnapshotAbsent(spec.snapshotName());
         context.callCoordinator(new SubmitBackup(
                 UUID.randomUUID(),
                 spec,
                 tables.map(TableDescriptor::id).distinct().toList()));
+        if (statement.tableNames().isEmpty()
+                && catalog.views().stream().anyMatch(view -> view.databaseId().equals(databaseId))) {
+            return context.reportWarning("The backup omits the database's views; save their SHOW CREATE VIEW");
+        }
         return StatementResult.DONE;
     }
 

@@ -12,13 +12,9 @@ public final class IgnoredHints {
         return reportHints(List.of("INDEX " + statement.indexName()), context);
     }
 
-    /// Command-line clients print the result's message, whereas drivers read the warning.
     static StatementResult reportHints(List<String> hints, StatementContext context) {
-        if (hints.isEmpty()) {
-            return StatementResult.DONE;
-        }
-        String warning = "These have no effect: " + String.join(", ", hints);
-        context.addWarning(warning);
-        return new StatementResult.Done(0, "Warning: " + warning);
+        return hints.isEmpty()
+                ? StatementResult.DONE
+                : context.reportWarning("These have no effect: " + String.join(", ", hints));
     }
 }

@@ -140,8 +140,7 @@ public final class RecycleBinExecutor implements StatementExecutor<RecycleBinSta
         context.callCoordinator(new RecoverEntry(UUID.randomUUID(), item.entryId(), name));
         return item.lostTableCount() == 0
                 ? StatementResult.DONE
-                : new StatementResult.Done(
-                        0, "Warning: %d of its tables had expired or been purged".formatted(item.lostTableCount()));
+                : context.reportWarning("%d of its tables had expired or been purged".formatted(item.lostTableCount()));
     }
 
     private static String formatName(Item item) {

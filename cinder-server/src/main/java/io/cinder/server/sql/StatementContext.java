@@ -117,6 +117,12 @@ public final class StatementContext {
         warnings.add(Ascii.truncate(message, MAX_WARNING_LENGTH, "..."));
     }
 
+    /// Returns a result without rows. Command-line clients print its message, whereas drivers read the warning.
+    public StatementResult reportWarning(String message) {
+        addWarning(message);
+        return new StatementResult.Done(0, "Warning: " + message);
+    }
+
     List<String> getWarnings() {
         return warnings;
     }

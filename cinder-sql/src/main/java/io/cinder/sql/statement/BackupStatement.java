@@ -88,6 +88,9 @@ public sealed interface BackupStatement {
     private static QualifiedName parseSnapshotName(TokenCursor tokens, String nextKeyword) {
         tokens.expect("SNAPSHOT");
         QualifiedName name = tokens.parseQualifiedName();
+        if (name.databaseName() != null) {
+            DdlParser.checkObjectName("database", name.databaseName());
+        }
         tokens.expect(nextKeyword);
         return name;
     }
@@ -99,7 +102,9 @@ public sealed interface BackupStatement {
 
     private static RestoredTable parseRestoredTable(TokenCursor tokens) {
         String name = parseTableName(tokens);
-        return new RestoredTable(name, tokens.accept("AS") ? tokens.parseIdentifier() : name);
+        String newName = tokens.accept("AS") ? tokens.parseIdentifier() : name;
+        DdlParser.checkObjectName("table", newName);
+        return new RestoredTable(name, newName);
     }
 
     private static String parseTableName(TokenCursor tokens) {

@@ -165,9 +165,19 @@ class BackupTest {
                                 database, directory, cluster.getLocalCluster().getDirectory())))
                         .contains(expectedText));
 
+        assertThat(executeSql("RESTORE SNAPSHOT `..`.first FROM " + database)).contains("INVALID_ARGUMENT");
+        assertThat(executeSql("RESTORE SNAPSHOT first FROM " + database + " ON (sales AS `*`)"))
+                .contains("INVALID_ARGUMENT");
         assertThat(executeSql("SHOW REPOSITORIES")).contains(directory + "\"");
         executeSql("DROP REPOSITORY " + database);
         assertThat(executeSql("SHOW REPOSITORIES")).doesNotContain(directory + "\"");
+    }
+
+    @Test
+    void warnsThatViewsAreOmitted() {
+        executeSql("CREATE VIEW totals AS SELECT COUNT(*) FROM sales");
+
+        assertThat(executeSql("BACKUP SNAPSHOT first TO " + database)).contains("Warning", "views");
     }
 
     @Test
