@@ -36,7 +36,6 @@ import java.util.UUID;
 ///
 /// A missing or altered file causes `MALFORMED_INPUT`, and a failure that may pass `SOURCE_UNAVAILABLE`.
 public record RepositoryFiles(FileSource source, String location) implements AutoCloseable {
-    private static final int MAGIC = 0x4342414b;
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int HASH_LENGTH = 32;
@@ -154,7 +153,7 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
 
     private static byte[] encodeFile(byte[] record) {
         ByteBuffer file = ByteBuffer.allocate(HEADER_BYTES + record.length + Integer.BYTES)
-                .putInt(MAGIC)
+                .putInt(Repository.FILE_MAGIC)
                 .putInt(FORMAT_VERSION)
                 .put(record);
         return file.putInt(StoredFormats.computeChecksum(file.slice(0, file.position())))
@@ -165,7 +164,7 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
         ByteBuffer file = ByteBuffer.wrap(contents);
         int checksumOffset = contents.length - Integer.BYTES;
         if (checksumOffset < HEADER_BYTES
-                || file.getInt() != MAGIC
+                || file.getInt() != Repository.FILE_MAGIC
                 || file.getInt(checksumOffset) != StoredFormats.computeChecksum(file.slice(0, checksumOffset))) {
             throw createDamageError(path, "does not match its checksum");
         }

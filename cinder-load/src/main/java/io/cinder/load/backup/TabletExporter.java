@@ -65,11 +65,15 @@ final class TabletExporter {
     }
 
     /// Returns the index that the last backup of the tablet wrote in this cluster epoch, unless it is damaged.
+    ///
+    /// A later snapshot does not count: its segments can have column IDs that a restored table assigns again.
     static Optional<TabletIndex> findLatestIndex(RepositoryFiles files, BackupTask.BackUpTablet task) {
         try {
             return files.findRecord(getLatestPath(task), TabletIndex.CODEC)
                     .filter(index ->
-                            index.snapshot().cluster().equals(task.snapshot().cluster()));
+                            index.snapshot().cluster().equals(task.snapshot().cluster())
+                                    && index.snapshot().logIndex()
+                                            <= task.snapshot().logIndex());
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.MALFORMED_INPUT) {
                 return Optional.empty();

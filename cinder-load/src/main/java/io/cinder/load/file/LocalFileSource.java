@@ -6,7 +6,9 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.system.DirectIo;
 import io.cinder.core.runtime.system.DurableFiles;
+import io.cinder.protocol.backup.Repository;
 import io.cinder.protocol.fileload.SourceFile;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +72,13 @@ final class LocalFileSource implements FileSource {
                         FileVisitOption.FOLLOW_LINKS)
                 : Stream.of(Path.of(prefix)).filter(Files::isRegularFile)) {
             for (Path path : paths.limit(maxCount).toList()) {
-                files.add(describeFile(SCHEME + path, resolveLinks(path, pattern)));
+                Path realPath = resolveLinks(path, pattern);
+                if (!subdirectory.toString().isEmpty() && isBackupFile(realPath)) {
+                    throw new CinderException(
+                            ErrorCode.ACCESS_DENIED,
+                            "Access denied: '%s' matches a file of a backup".formatted(pattern));
+                }
+                files.add(describeFile(SCHEME + path, realPath));
             }
         } catch (UncheckedIOException failure) {
             throw requireNonNull(failure.getCause());
@@ -109,6 +117,16 @@ final class LocalFileSource implements FileSource {
         resolveLinks(ancestor, uri);
         DurableFiles.createDirectories(requireNonNull(path.getParent()));
         DurableFiles.writePrivateFile(path, contents);
+    }
+
+    /// A repository can hold any database, in whichever subdirectory it lies.
+    private static boolean isBackupFile(Path path) throws IOException {
+        try (var input = new DataInputStream(Files.newInputStream(path))) {
+            // Text can start with the same letters, but not continue with the zero bytes of a format version.
+            return input.readInt() == Repository.FILE_MAGIC && input.readShort() == 0;
+        } catch (EOFException _) {
+            return false;
+        }
     }
 
     private static Path parsePath(String uri) {

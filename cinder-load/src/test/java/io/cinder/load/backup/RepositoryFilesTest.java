@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.load.file.FileSource;
+import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.coordinator.CommittedPosition;
+import io.cinder.protocol.membership.ClusterIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -58,6 +66,37 @@ class RepositoryFilesTest {
 
         assertThatThrownBy(() -> files.writeId(ID)).hasFieldOrPropertyWithValue("code", ErrorCode.ACCESS_DENIED);
         assertThat(outside).isEmptyDirectory();
+    }
+
+    @Test
+    void deniesLoadersOfADatabaseTheRepositoryInItsSubdirectory() throws IOException {
+        RepositoryFiles files = openFiles("retail");
+        files.writeId(ID);
+        Files.writeString(directory.resolve("import/retail/symbols.csv"), "CBAK,1.25\n");
+        FileSource restricted = files.source().restrictToSubdirectory(Path.of("retail"));
+
+        assertThatThrownBy(() -> restricted.listFiles(files.location() + "/repository", 10))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.ACCESS_DENIED);
+        assertThat(restricted.listFiles(files.location() + "/*.csv", 10)).hasSize(1);
+    }
+
+    @Test
+    void reusesNoIndexOfALaterSnapshot() throws IOException {
+        RepositoryFiles files = openFiles("nightly");
+        files.writeRecord(
+                "tablets/1/latest-" + ID,
+                TabletIndex.CODEC,
+                new TabletIndex(createTask(20).snapshot(), List.of()));
+
+        assertThat(TabletExporter.findLatestIndex(files, createTask(20))).isPresent();
+        assertThat(TabletExporter.findLatestIndex(files, createTask(19))).isEmpty();
+    }
+
+    private static BackupTask.BackUpTablet createTask(long logIndex) {
+        var schema =
+                new TableSchema(1, List.of(new Column(0, "id", DataType.INT, true)), List.of(0), List.of(0), 1, null);
+        return new BackupTask.BackUpTablet(
+                new CommittedPosition(new ClusterIdentity(ID, 0), 1, logIndex), schema, new TabletId(1), 1, List.of());
     }
 
     private RepositoryFiles openFiles(String path) throws IOException {
