@@ -18,6 +18,7 @@ import io.cinder.sql.statement.QueryStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +85,15 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     }
 
     private QueryResult startQuery(String sql, StatementContext context, boolean storesResult) {
-        QuerySession session = createQuerySession(
-                context,
-                storesResult,
-                (databaseName, tableName, view) -> checkSelect(context, databaseName, tableName, view));
-        return engine.executeQuery(DriverMetadataQueries.rewriteQuery(sql), List.of(), session);
+        var usesDefinerGrants = new AtomicBoolean();
+        QuerySession session = createQuerySession(context, storesResult, (databaseName, tableName, view) -> {
+            checkSelect(context, databaseName, tableName, view);
+            if (view != null && !context.getAccount().hasPrivilege(Privilege.SELECT, databaseName, tableName)) {
+                usesDefinerGrants.set(true);
+            }
+        });
+        QueryResult result = engine.executeQuery(DriverMetadataQueries.rewriteQuery(sql), List.of(), session);
+        return usesDefinerGrants.get() ? new RedactedResult(result) : result;
     }
 
     /// The definer's current grants apply, so a view does not outlast a `REVOKE`.

@@ -97,6 +97,23 @@ class AccessControlTest {
     }
 
     @Test
+    void errorQuotesNoRowThatAViewExcludes() throws SQLException {
+        executeAsRoot("INSERT INTO sales VALUES (10)");
+        executeAsRoot("INSERT INTO salaries VALUES (10), (987654)");
+        executeAsRoot("CREATE VIEW matched AS SELECT salaries.n FROM salaries JOIN sales ON salaries.n = sales.n");
+        executeAsRoot("CREATE USER view_reader IDENTIFIED BY 'first'");
+        executeAsRoot("GRANT SELECT ON matched TO view_reader");
+        String sql = "SELECT n FROM matched WHERE CAST(n AS TINYINT) > 0";
+
+        assertThatThrownBy(() -> cluster.queryRows(database, sql)).hasMessageContaining("987654");
+        try (Connection reader = JdbcDriver.MYSQL.connect(cluster, database, "view_reader", "first")) {
+            assertThatThrownBy(() -> queryColumn(reader, sql))
+                    .hasMessageContaining("NUMERIC_OVERFLOW")
+                    .hasMessageNotContaining("987654");
+        }
+    }
+
+    @Test
     void gatewayCanOnlyLoadItsTable() {
         executeAsRoot("CREATE USER 'gateway'@'%' IDENTIFIED BY 'first'");
         executeAsRoot("GRANT LOAD_PRIV ON sales TO gateway");
