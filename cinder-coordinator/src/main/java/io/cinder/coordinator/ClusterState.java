@@ -135,7 +135,7 @@ record ClusterState(
         new ReplicaMoves(store, nodes, tablets, feed).registerHandlers(handlers);
         new MembershipCommands(nodes, catalog, tablets).registerHandlers(handlers);
         new FeatureLevelCommands(store, nodes, catalog).registerHandlers(handlers);
-        new SchemaChanges(catalog, nodes, feed, removals).registerHandlers(handlers);
+        new SchemaChanges(catalog, nodes, feed, allocator, removals).registerHandlers(handlers);
         var routineLoads = new RoutineLoadJobs(store, catalog);
         routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
         var backupJobs = new BackupJobs(store, handlers, catalog, tablets);

@@ -143,7 +143,10 @@ class PreparedTransactionTest {
     @CsvSource({"100, 90", "5, 50"})
     void isFoundByIdUntilBothItsLabelAndTheHistoryRetentionExpire(String labelSeconds, int foundAfterSeconds) {
         cluster.call(new SetTableProperties(
-                cluster.createRequestId(), table.id(), Map.of(TableDefinition.LABEL_RETENTION_PROPERTY, labelSeconds)));
+                cluster.createRequestId(),
+                table.id(),
+                Map.of(TableDefinition.LABEL_RETENTION_PROPERTY, labelSeconds),
+                0));
         sendPrepare();
         cluster.call(commit);
 

@@ -17,7 +17,7 @@ record CatalogWorkload(VerifyContext context) implements Workload {
     private static final int MAX_IDLE_MILLIS = 300;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /// `#` stands for a prefix that is unique to the run of the script.
+    /// `#` stands for a prefix that is unique to the run of the script, and `@` for a higher replica count.
     ///
     /// @param isRepeatable whether a retry, or a late copy of the statement, has no further effect
     /// @param table null if nothing is read afterwards
@@ -37,6 +37,8 @@ record CatalogWorkload(VerifyContext context) implements Workload {
                     "#b",
                     List.of(3L, 4L)),
             new Step("ALTER TABLE #a MODIFY COLUMN note VARCHAR(4)", true, "#a", List.of(1L, 2L)),
+            new Step("ALTER TABLE #a SET ('replication_num' = '@')", true, "#a", List.of(1L, 2L)),
+            new Step("ALTER TABLE #a DISTRIBUTED BY HASH(id) BUCKETS 3", true, "#a", List.of(1L, 2L)),
             new Step("INSERT OVERWRITE #a WITH LABEL #2 VALUES (5, 'wide'), (6, 'wide')", true, "#a", List.of(5L, 6L)),
             new Step("ALTER TABLE #a SWAP WITH #b", false, "#a", List.of(3L, 4L)),
             new Step("INSERT INTO #b WITH LABEL #3 (id) VALUES (7)", true, "#b", List.of(5L, 6L, 7L)),
@@ -59,8 +61,10 @@ record CatalogWorkload(VerifyContext context) implements Workload {
     }
 
     private void runScript(String prefix, RandomGenerator random) {
+        int replicaCount =
+                Math.min(ReadWorkload.REPLICA_COUNT + 1, context.getNodes().size());
         for (Step step : SCRIPT) {
-            String sql = step.sql().replace("#", prefix);
+            String sql = step.sql().replace("#", prefix).replace("@", String.valueOf(replicaCount));
             if (!executeStatement(sql, step.isRepeatable(), random)) {
                 return;
             }

@@ -149,7 +149,8 @@ public record BackupCommands(
                         .filter(tablet -> tablet.getVersion() > 0)
                         .map(tablet -> new SnapshotManifest.Tablet(
                                 tablet.getId(), tablet.getIndex(), tablet.getVersion(), null))
-                        .toList());
+                        .toList(),
+                partition.getBucketCount());
     }
 
     private ReadBackupLabels.Page readLabels(ReadBackupLabels request) {

@@ -27,6 +27,7 @@ import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitRestore;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -141,8 +142,8 @@ public record RestoreCommands(
                         Math.ceilDiv(source.tabletCount(), definition.schema().bucketCount());
                 allocator.checkCapacity(
                         definition, missing.stream().mapToInt(countStripes).sum());
-                missing.forEach(source ->
-                        allocator.createStripedPartition(table, source.key(), countStripes.applyAsInt(source)));
+                missing.forEach(source -> allocator.createStripedPartition(
+                        table, source.key(), new Stripes(source.tabletCount(), source.bucketCount())));
                 return;
             }
         }

@@ -10,6 +10,7 @@ import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.UsageTracker;
 import io.cinder.coordinator.replication.MovePlan;
+import io.cinder.coordinator.replication.ReplicaCountAdjuster;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import java.time.Duration;
@@ -22,7 +23,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Stream;
 
-/// Runs the [SpreadPlanner] and then the [UsagePlanner], in rounds of bounded passes.
+/// Runs the [SpreadPlanner] and then the [UsagePlanner], in rounds of bounded passes. Each pass also runs the
+/// [ReplicaCountAdjuster].
 ///
 /// A round visits the partitions only after the nodes have changed, and the tablets of a node only if its usage is
 /// too high. So in a balanced cluster it costs one step per node, however many replicas there are.
@@ -41,6 +43,7 @@ public final class Rebalancer implements LeaderTask {
     private final HeartbeatTracker heartbeats;
     private final UsageTracker usage;
     private final MovePlan plan;
+    private final ReplicaCountAdjuster replicaCounts;
     private final Duration settlingPeriod;
     private final Queue<PartitionState> remainingPartitions = new ArrayDeque<>();
     private final List<Source> remainingSources = new ArrayList<>();
@@ -65,6 +68,7 @@ public final class Rebalancer implements LeaderTask {
         this.heartbeats = heartbeats;
         this.usage = usage;
         this.plan = plan;
+        this.replicaCounts = new ReplicaCountAdjuster(nodes, catalog, tablets, plan);
         this.settlingPeriod = settlingPeriod;
     }
 
@@ -87,7 +91,7 @@ public final class Rebalancer implements LeaderTask {
                 startRound(balance);
             });
         }
-        return List.of();
+        return replicaCounts.planCommands(logTimeMillis);
     }
 
     /// Returns nothing while sizes are unknown, or a node with replicas is dead: it may return or need a rebuild.

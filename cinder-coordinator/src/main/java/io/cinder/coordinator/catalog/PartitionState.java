@@ -103,6 +103,11 @@ public final class PartitionState {
         return tablets.subList(startIndex, startIndex + stored.tabletCount());
     }
 
+    /// Returns the bucket count that the table had when the partition was created.
+    public int getBucketCount() {
+        return stored.tabletCount();
+    }
+
     public boolean canAddStripe() {
         return !isDropped()
                 && table.getDescriptor().getSchema().hasSharedTablets()
@@ -142,7 +147,8 @@ public final class PartitionState {
                 getKey(),
                 tablets.stream()
                         .map(tablet -> tablet.getPlacement().toDescriptor())
-                        .toList());
+                        .toList(),
+                getBucketCount());
     }
 
     void setRecycled(boolean recycled) {

@@ -38,6 +38,11 @@ public final class TabletState {
         return placement;
     }
 
+    /// Returns how many more current replicas the tablet has than its table asks for; negative if it has fewer.
+    public int getExcessReplicaCount() {
+        return placement.current().size() - getTableDescriptor().definition().replicaCount();
+    }
+
     public long getVersion() {
         return partition.getTabletVersion(index);
     }

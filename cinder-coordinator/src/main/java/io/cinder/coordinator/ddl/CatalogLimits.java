@@ -24,12 +24,16 @@ public final class CatalogLimits {
     }
 
     public static void checkNewTable(Catalog catalog, TableDefinition definition) {
+        checkDefinition(definition);
+        checkObjectCount(catalog, 1);
+    }
+
+    static void checkDefinition(TableDefinition definition) {
         checkRange("The length of a table name", definition.name().length(), MAX_NAME_LENGTH);
         checkRange("BUCKETS", definition.schema().bucketCount(), Stripes.MAX_TABLET_COUNT);
         checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);
         var _ = definition.findLabelRetention();
         var _ = PartitionTtl.findIn(definition);
-        checkObjectCount(catalog, 1);
     }
 
     static void checkNewView(Catalog catalog, String name) {

@@ -6,6 +6,7 @@ import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
@@ -14,8 +15,8 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.ddl.AlterColumns;
+import io.cinder.protocol.ddl.SetBucketCount;
 import io.cinder.protocol.ddl.SetTableProperties;
-import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
 import java.util.Map;
@@ -28,18 +29,26 @@ public final class SchemaChanges {
     private final CatalogState catalog;
     private final NodeRegistry nodes;
     private final PublishFeed feed;
+    private final PartitionAllocator allocator;
     private final RowRemovals removals;
 
-    public SchemaChanges(CatalogState catalog, NodeRegistry nodes, PublishFeed feed, RowRemovals removals) {
+    public SchemaChanges(
+            CatalogState catalog,
+            NodeRegistry nodes,
+            PublishFeed feed,
+            PartitionAllocator allocator,
+            RowRemovals removals) {
         this.removals = removals;
         this.catalog = catalog;
         this.nodes = nodes;
         this.feed = feed;
+        this.allocator = allocator;
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(AlterColumns.class, this::alterColumns);
         handlers.addDdlCommand(SetTableProperties.class, this::setProperties);
+        handlers.addDdlCommand(SetBucketCount.class, this::setBucketCount);
     }
 
     private void setProperties(SetTableProperties command) {
@@ -48,11 +57,32 @@ public final class SchemaChanges {
         Map<String, String> properties = new TreeMap<>(current.properties());
         properties.putAll(command.properties());
         command.properties().keySet().forEach(key -> properties.remove(key, ""));
-        var changed = new TableDefinition(current.name(), current.schema(), current.replicaCount(), properties);
-        // Throws for an invalid value.
-        var _ = changed.findLabelRetention();
-        var _ = PartitionTtl.findIn(changed);
+        int replicaCount = command.replicaCount() == 0 ? current.replicaCount() : command.replicaCount();
+        var changed = new TableDefinition(current.name(), current.schema(), replicaCount, properties);
+        CatalogLimits.checkDefinition(changed);
+        if (replicaCount > current.replicaCount()) {
+            long addedCount = table.copyPartitions().stream()
+                            .mapToLong(partition -> partition.getTablets().size())
+                            .sum()
+                    * (replicaCount - current.replicaCount());
+            allocator.checkCapacity(changed, (int)
+                    Math.ceilDiv(addedCount, replicaCount * current.schema().bucketCount()));
+        }
         catalog.replaceDefinition(table, changed);
+    }
+
+    private void setBucketCount(SetBucketCount command) {
+        TableState table = catalog.getTable(command.tableId());
+        TableDefinition current = table.getDescriptor().definition();
+        if (!current.schema().hasSharedTablets()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot change the bucket count of table '%s', which has shared_tablets=false; copy it with CREATE TABLE AS, then use SWAP WITH"
+                            .formatted(current.name()));
+        }
+        TableDefinition changed = current.withBucketCount(command.bucketCount());
+        CatalogLimits.checkDefinition(changed);
+        replaceSchema(table, changed);
     }
 
     private void alterColumns(AlterColumns command) {
@@ -71,8 +101,11 @@ public final class SchemaChanges {
                 }
             };
         }
-        catalog.replaceDefinition(
-                table, new TableDefinition(current.name(), schema, current.replicaCount(), properties));
+        replaceSchema(table, new TableDefinition(current.name(), schema, current.replicaCount(), properties));
+    }
+
+    private void replaceSchema(TableState table, TableDefinition definition) {
+        catalog.replaceDefinition(table, definition);
         var event = new PublishEvent.TableAltered(table.getDescriptor());
         nodes.getNodes().forEach(node -> feed.addEvent(node.descriptor().getId(), event));
     }

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /// Which replicas have merged one revision of a job. Confined to the event loop.
 ///
@@ -207,13 +208,23 @@ final class MergePhase {
     }
 
     private boolean mayHavePieces(TabletState tablet) {
-        return sharedTabletIndexesByPartitionKey.isEmpty()
-                || sharedTabletIndexesByPartitionKey.containsEntry(
-                        tablet.getPartition().getKey(), getBucketIndex(tablet));
+        int bucketCount = tablet.getPartition().getBucketCount();
+        int jobBucketCount = job.getDefinition().table().getSchema().bucketCount();
+        if (!job.getDefinition().table().getSchema().hasSharedTablets()) {
+            checkAgreement(
+                    bucketCount == jobBucketCount,
+                    "A partition has %s buckets, but the job has %s",
+                    bucketCount,
+                    jobBucketCount);
+            return true;
+        }
+        return IntStream.iterate(getBucketIndex(tablet), index -> index < jobBucketCount, index -> index + bucketCount)
+                .anyMatch(index -> sharedTabletIndexesByPartitionKey.containsEntry(
+                        tablet.getPartition().getKey(), index));
     }
 
-    private int getBucketIndex(TabletState tablet) {
-        return tablet.getIndex() % job.getDefinition().table().getSchema().bucketCount();
+    private static int getBucketIndex(TabletState tablet) {
+        return tablet.getIndex() % tablet.getPartition().getBucketCount();
     }
 
     /// Merges precede copies, because other replicas wait for them.
@@ -228,7 +239,11 @@ final class MergePhase {
         }
         var queued = new QueuedTablet(
                 new Stripe(tablet.getPartition(), job.getSpread().getStripeIndex(tablet)),
-                new FileTask.Bucket(getBucketIndex(tablet), tablet.getId(), source));
+                new FileTask.Bucket(
+                        getBucketIndex(tablet),
+                        tablet.getId(),
+                        source,
+                        tablet.getPartition().getBucketCount()));
         for (ReplicaKey replica : unmerged) {
             if (!startNanosByMergingReplica.containsKey(replica)) {
                 Deque<QueuedTablet> queue =
@@ -271,7 +286,8 @@ final class MergePhase {
         List<FileTask.StagedSplit> splits = job.getSpread().listSplits(stripe.partition(), stripe.index()).stream()
                 .map(result -> new FileTask.StagedSplit(
                         result.attemptId(), context.findLiveHolders(result), result.sharedTabletIndexes()))
-                .filter(split -> buckets.stream().anyMatch(bucket -> split.mayHavePieces(bucket.index())))
+                .filter(split -> buckets.stream()
+                        .anyMatch(bucket -> !split.listPieceIndexes(bucket).isEmpty()))
                 .toList();
         return new Assignment(
                 node,

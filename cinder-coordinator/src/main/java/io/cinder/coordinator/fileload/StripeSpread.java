@@ -24,7 +24,6 @@ final class StripeSpread {
     private static final double MAX_SPLIT_BYTES = 128 << 20;
 
     private final boolean hasSharedTablets;
-    private final int bucketCount;
     private final long submissionIndex;
     private final ListMultimap<Long, SplitLoaded> splitsByPartitionKey = ArrayListMultimap.create();
 
@@ -33,7 +32,6 @@ final class StripeSpread {
 
     StripeSpread(FileLoadJob job) {
         hasSharedTablets = job.getDefinition().table().getSchema().hasSharedTablets();
-        bucketCount = job.getDefinition().table().getSchema().bucketCount();
         submissionIndex = job.getDefinition().submission().logIndex();
         for (int splitIndex = 0; splitIndex < job.getSplits().size(); splitIndex++) {
             SplitLoaded result = job.findResult(splitIndex);
@@ -46,6 +44,7 @@ final class StripeSpread {
     /// Returns how many stripes `partition` still needs. All but the first of the job's stripes must be newer than the
     /// job, or repeated loads would grow the same tablets without limit.
     int countMissingStripes(PartitionState partition) {
+        int bucketCount = partition.getBucketCount();
         List<TabletState> tablets = partition.getTablets();
         long newCount = IntStream.range(1, tablets.size() / bucketCount)
                 .filter(stripeIndex -> isAssignedAfterSubmission(tablets.get(stripeIndex * bucketCount)))
@@ -58,14 +57,14 @@ final class StripeSpread {
 
     /// Returns consecutive stripes, which together take each split once. No stripe may be missing.
     List<TabletState> selectTablets(PartitionState partition, long sequenceNumber) {
-        int tabletCount = countStripes(partition) * bucketCount;
+        int tabletCount = countStripes(partition) * partition.getBucketCount();
         int endIndex = Math.max(
                 tabletCount, partition.getWriteStripe(sequenceNumber).getLast().getIndex() + 1);
         return partition.getTablets().subList(endIndex - tabletCount, endIndex);
     }
 
     int getStripeIndex(TabletState tablet) {
-        return tablet.getIndex() / bucketCount;
+        return tablet.getIndex() / tablet.getPartition().getBucketCount();
     }
 
     List<SplitLoaded> listSplits(PartitionState partition, int stripeIndex) {
@@ -85,6 +84,7 @@ final class StripeSpread {
     }
 
     private int countStripes(PartitionState partition) {
+        int bucketCount = partition.getBucketCount();
         double weight = splitWeightsByPartitionKey.getOrDefault(partition.getKey(), 0.0);
         int maxCount =
                 Math.min(splitsByPartitionKey.get(partition.getKey()).size(), Stripes.MAX_TABLET_COUNT / bucketCount);

@@ -45,21 +45,25 @@ public final class PartitionPlacer {
     }
 
     /// Returns the nodes of each bucket.
-    public List<List<NodeId>> placeFirstStripe(TableState table, long key, int featureLevel) {
+    public List<List<NodeId>> placeFirstStripe(TableState table, long key, int bucketCount, int featureLevel) {
+        TableDefinition definition = table.getDescriptor().definition().withBucketCount(bucketCount);
         return featureLevel < FeatureLevel.LEVEL_2
-                ? drawReplicaSets(
-                        table.getDescriptor().definition(),
-                        new ReplicaPlacer(nodes.values(), _ -> 0, totalReplicaCounts, null))
-                : placeStripe(table, key, List.of());
+                ? drawReplicaSets(definition, new ReplicaPlacer(nodes.values(), _ -> 0, totalReplicaCounts, null))
+                : placeStripe(table, definition, key, List.of());
     }
 
     /// Returns the nodes of each bucket.
     public List<List<NodeId>> placeNextStripe(PartitionState partition) {
-        return placeStripe(partition.getTable(), partition.getKey(), partition.getTablets());
+        TableDefinition current = partition.getTable().getDescriptor().definition();
+        return placeStripe(
+                partition.getTable(),
+                current.withBucketCount(partition.getBucketCount()),
+                partition.getKey(),
+                partition.getTablets());
     }
 
-    private List<List<NodeId>> placeStripe(TableState table, long key, List<TabletState> earlierTablets) {
-        TableDefinition definition = table.getDescriptor().definition();
+    private List<List<NodeId>> placeStripe(
+            TableState table, TableDefinition definition, long key, List<TabletState> earlierTablets) {
         int startIndex = earlierTablets.size();
         int endIndex = startIndex + definition.schema().bucketCount();
         long generation = computeGeneration(definition, key);
@@ -67,8 +71,12 @@ public final class PartitionPlacer {
         return streamNeighbors(table, key, PERIODS_PER_GENERATION)
                 .filter(neighbor -> neighbor.getTablets().size() >= endIndex
                         && computeGeneration(definition, neighbor.getKey()) == generation)
+                .map(neighbor -> neighbor.getTablets().subList(startIndex, endIndex))
+                .filter(stripe -> stripe.stream()
+                        .allMatch(
+                                tablet -> tablet.getPlacement().getNextNodeIds().size() == definition.replicaCount()))
                 .findFirst()
-                .map(neighbor -> copyReplicaSets(neighbor.getTablets().subList(startIndex, endIndex), seed))
+                .map(stripe -> copyReplicaSets(stripe, seed))
                 .orElseGet(() -> {
                     // The counts of older windows would give a new node most of the stripe, and so most of the loads.
                     ReplicaPlacer placer = createPlacer(

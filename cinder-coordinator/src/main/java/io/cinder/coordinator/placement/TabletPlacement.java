@@ -23,7 +23,12 @@ public record TabletPlacement(
     /// The moment at which a replica changed its role, and the tablet's version then.
     public record Transition(long logIndex, long logTimeMillis, long version) {}
 
-    public record Incoming(Holder holder, NodeId replacedNodeId, Transition since) {}
+    /// @param replacedNodeId that of `holder` if the tablet gains a replica
+    public record Incoming(Holder holder, NodeId replacedNodeId, Transition since) {
+        boolean isAddition() {
+            return replacedNodeId.equals(holder.nodeId());
+        }
+    }
 
     public record Outgoing(Holder holder, Transition since) {}
 
@@ -56,9 +61,7 @@ public record TabletPlacement(
 
     /// Returns the current nodes as they will be after the running move.
     public List<NodeId> getNextNodeIds() {
-        return incoming == null
-                ? getCurrentNodeIds()
-                : replaceNodeId(incoming.replacedNodeId(), incoming.holder().nodeId());
+        return (incoming == null ? this : completeMove(incoming.since())).getCurrentNodeIds();
     }
 
     /// Returns the current nodes, with `targetId` instead of `sourceId`.
@@ -94,6 +97,10 @@ public record TabletPlacement(
     public TabletPlacement completeMove(Transition now) {
         Incoming replica = requireNonNull(incoming);
         var swapped = new ArrayList<>(current);
+        if (replica.isAddition()) {
+            swapped.add(replica.holder());
+            return new TabletPlacement(tabletId, List.copyOf(swapped), null, outgoing);
+        }
         Holder replaced = swapped.set(getCurrentNodeIds().indexOf(replica.replacedNodeId()), replica.holder());
         return new TabletPlacement(tabletId, List.copyOf(swapped), null, appendOutgoing(replaced, now));
     }
@@ -102,6 +109,13 @@ public record TabletPlacement(
     public TabletPlacement cancelMove(Transition now) {
         return new TabletPlacement(
                 tabletId, current, null, appendOutgoing(requireNonNull(incoming).holder(), now));
+    }
+
+    /// Makes a current replica outgoing, without a replacement.
+    public TabletPlacement retireReplica(Holder holder, Transition now) {
+        List<Holder> remaining =
+                current.stream().filter(other -> !other.equals(holder)).toList();
+        return new TabletPlacement(tabletId, remaining, incoming, appendOutgoing(holder, now));
     }
 
     public TabletPlacement addOutgoing(Holder holder, Transition now) {

@@ -84,8 +84,7 @@ public final class MovePlan {
                 if (!isPending(move)) {
                     iterator.remove();
                     moves.remove(move.tablet().getId(), move);
-                } else if (incomingCounts.count(move.targetId())
-                        < Math.max(1, maxIncomingPerNode / move.reason().quotaDivisor)) {
+                } else if (incomingCounts.count(move.targetId()) < getQuota(move.reason())) {
                     incomingCounts.add(move.targetId());
                     commands.add(new ReplicaMoves.StartMove(move.tablet().getId(), move.sourceId(), move.targetId()));
                 } else {
@@ -95,6 +94,10 @@ public final class MovePlan {
         }
         queues.values().removeIf(Queue::isEmpty);
         return commands;
+    }
+
+    int getQuota(Reason reason) {
+        return Math.max(1, maxIncomingPerNode / reason.quotaDivisor);
     }
 
     public boolean isEmpty() {

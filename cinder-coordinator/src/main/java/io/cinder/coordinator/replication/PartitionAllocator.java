@@ -15,6 +15,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.publish.ReplicaAssignment;
@@ -59,7 +60,7 @@ public final class PartitionAllocator {
                     "Table '%s' has replication_num=%d, but the cluster has nodeCount=%d"
                             .formatted(table.name(), table.replicaCount(), nodeCount));
         }
-        long addedCount = partitionCount * countStripeReplicas(table);
+        long addedCount = (long) partitionCount * table.schema().bucketCount() * table.replicaCount();
         if (tablets.getReplicaCount() + addedCount > MAX_REPLICA_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -70,12 +71,14 @@ public final class PartitionAllocator {
 
     /// Creates an empty partition. The command has called [#checkCapacity].
     public PartitionState createPartition(TableState table, long key) {
-        return addPartition(table, key, /* staged= */ false);
+        return addPartition(table, key, table.getDescriptor().getSchema().bucketCount(), /* staged= */ false);
     }
 
-    /// Like [#createPartition], with `stripeCount` stripes.
-    public void createStripedPartition(TableState table, long key, int stripeCount) {
-        addStripes(createPartition(table, key), stripeCount - 1);
+    /// Like [#createPartition], with the tablets of `stripes`.
+    public void createStripedPartition(TableState table, long key, Stripes stripes) {
+        addStripes(
+                addPartition(table, key, stripes.bucketCount(), /* staged= */ false),
+                stripes.tabletCount() / stripes.bucketCount() - 1);
     }
 
     /// The command has called [#checkCapacity], with one partition for each stripe.
@@ -89,12 +92,12 @@ public final class PartitionAllocator {
 
     /// Like [#createPartition], but see [PartitionState#isStaged].
     public PartitionState createStagedPartition(TableState table, long key) {
-        return addPartition(table, key, /* staged= */ true);
+        return addPartition(table, key, table.getDescriptor().getSchema().bucketCount(), /* staged= */ true);
     }
 
-    private PartitionState addPartition(TableState table, long key, boolean staged) {
+    private PartitionState addPartition(TableState table, long key, int bucketCount, boolean staged) {
         PartitionState partition = tablets.addPartition(
-                table, key, createPlacer().placeFirstStripe(table, key, store.getFeatureLevel()), staged);
+                table, key, createPlacer().placeFirstStripe(table, key, bucketCount, store.getFeatureLevel()), staged);
         assignReplicas(table, partition.getTablets());
         return partition;
     }
@@ -105,14 +108,11 @@ public final class PartitionAllocator {
         if (partition.canAddStripe()
                 && lastTablet.equals(partition.getTablets().getLast())
                 && tablets.getReplicaCount()
-                                + countStripeReplicas(table.getDescriptor().definition())
+                                + partition.getBucketCount()
+                                        * table.getDescriptor().definition().replicaCount()
                         <= MAX_REPLICA_COUNT) {
             assignReplicas(table, tablets.addStripe(partition, createPlacer().placeNextStripe(partition)));
         }
-    }
-
-    private static long countStripeReplicas(TableDefinition table) {
-        return (long) table.schema().bucketCount() * table.replicaCount();
     }
 
     private PartitionPlacer createPlacer() {

@@ -35,6 +35,10 @@ public final class ReplicaMoves {
     record RemoveOutgoing(TabletId tabletId, TabletPlacement.Outgoing outgoing, List<NodeIncarnation> witnesses)
             implements Command<Empty> {}
 
+    /// Starts a further replica on `nodeId` if the tablet has too few, or retires the one there if it has too many.
+    @TypeId(765)
+    record AdjustReplicaCount(TabletId tabletId, NodeId nodeId) implements Command<Empty> {}
+
     private final StateStore store;
     private final NodeRegistry nodes;
     private final TabletDirectory tablets;
@@ -57,6 +61,10 @@ public final class ReplicaMoves {
         handlers.addInternalCommand(
                 RemoveOutgoing.class,
                 command -> tablets.findTablet(command.tabletId()).ifPresent(tablet -> removeOutgoing(tablet, command)));
+        handlers.addInternalCommand(
+                AdjustReplicaCount.class,
+                command -> tablets.findTablet(command.tabletId())
+                        .ifPresent(tablet -> adjustReplicaCount(tablet, command.nodeId())));
         handlers.addCommand(ReportReplicas.class, this::addReportedReplicas);
     }
 
@@ -82,14 +90,31 @@ public final class ReplicaMoves {
         if (placement.incoming() == null
                 && currentNodeIds.contains(command.sourceNodeId())
                 && !currentNodeIds.contains(command.targetNodeId())) {
-            TabletPlacement.Holder holder = placement
-                    .findHolder(command.targetNodeId())
-                    .orElseGet(() -> tablets.allocateHolder(command.targetNodeId()));
+            addIncoming(tablet, command.targetNodeId(), command.sourceNodeId());
+        }
+    }
+
+    private void adjustReplicaCount(TabletState tablet, NodeId nodeId) {
+        TabletPlacement placement = tablet.getPlacement();
+        if (placement.incoming() != null) {
+            return;
+        }
+        boolean isCurrent = placement.getCurrentNodeIds().contains(nodeId);
+        if (tablet.getExcessReplicaCount() < 0 && !isCurrent) {
+            addIncoming(tablet, nodeId, nodeId);
+        } else if (tablet.getExcessReplicaCount() > 0 && isCurrent) {
             changePlacement(
                     tablet,
-                    placement.startMove(
-                            new TabletPlacement.Incoming(holder, command.sourceNodeId(), createTransition(tablet))));
+                    placement.retireReplica(placement.findHolder(nodeId).orElseThrow(), createTransition(tablet)));
         }
+    }
+
+    private void addIncoming(TabletState tablet, NodeId nodeId, NodeId replacedNodeId) {
+        TabletPlacement placement = tablet.getPlacement();
+        TabletPlacement.Holder holder = placement.findHolder(nodeId).orElseGet(() -> tablets.allocateHolder(nodeId));
+        changePlacement(
+                tablet,
+                placement.startMove(new TabletPlacement.Incoming(holder, replacedNodeId, createTransition(tablet))));
     }
 
     private void finishMove(TabletState tablet, FinishMove command) {

@@ -55,6 +55,10 @@ public record TableSchema(
                 hasSharedTablets);
     }
 
+    public TableSchema withBucketCount(int count) {
+        return new TableSchema(version, columns, sortColumnIds, hashColumnIds, count, partitioning, hasSharedTablets);
+    }
+
     public int getColumnIndex(int columnId) {
         for (int index = 0; index < columns.size(); index++) {
             if (columns.get(index).id() == columnId) {

@@ -27,16 +27,14 @@ final class TabletChooser {
     private static final int TRANSACTIONS_PER_TABLET = 4096;
 
     private final TransactionId transactionId;
-    private final int bucketCount;
     private final int nodeCount;
     private final Predicate<NodeId> isHealthy;
     private final Map<PartitionId, TabletDescriptor> chosenTablets = new HashMap<>();
     private final Set<Integer> chosenIndexes = new LinkedHashSet<>();
     private final Set<NodeId> chosenNodeIds = new HashSet<>();
 
-    TabletChooser(TransactionId transactionId, int bucketCount, int nodeCount, Predicate<NodeId> isHealthy) {
+    TabletChooser(TransactionId transactionId, int nodeCount, Predicate<NodeId> isHealthy) {
         this.transactionId = transactionId;
-        this.bucketCount = bucketCount;
         this.nodeCount = nodeCount;
         this.isHealthy = isHealthy;
     }
@@ -54,7 +52,7 @@ final class TabletChooser {
 
     TabletDescriptor chooseTablet(PartitionDescriptor partition) {
         return chosenTablets.computeIfAbsent(partition.id(), _ -> {
-            int index = findCheapestIndex(partition.tablets());
+            int index = findCheapestIndex(partition.tablets(), partition.bucketCount());
             TabletDescriptor tablet = partition.tablets().get(index);
             chosenIndexes.add(index);
             chosenNodeIds.addAll(tablet.replicaNodeIds());
@@ -62,7 +60,7 @@ final class TabletChooser {
         });
     }
 
-    private int findCheapestIndex(List<TabletDescriptor> tablets) {
+    private int findCheapestIndex(List<TabletDescriptor> tablets, int bucketCount) {
         // Neighboring partitions have the same nodes at one index, so late rows may enter a full stripe.
         for (int index : chosenIndexes) {
             if (index < tablets.size() && computeCost(tablets.get(index)) == 0) {

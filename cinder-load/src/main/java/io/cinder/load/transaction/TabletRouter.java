@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -54,7 +55,6 @@ final class TabletRouter {
 
         this.chooser = new TabletChooser(
                 transactionId,
-                table.descriptor().getSchema().bucketCount(),
                 context.node().metadata().getCachedNodes().size(),
                 context.node().peerHealth()::isHealthy);
     }
@@ -101,7 +101,7 @@ final class TabletRouter {
             PartitionDescriptor partition = getPartition(segment);
             TabletDescriptor tablet = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS
                     ? chooser.chooseTablet(partition)
-                    : partition.tablets().get(segment.bucketIndex());
+                    : getBucketTablet(partition, segment.bucketIndex());
             TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
             segmentsByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(part.addSegment(segment));
         }
@@ -137,6 +137,15 @@ final class TabletRouter {
                 }
             }
         }
+    }
+
+    /// A load from before an upgrade still divides its rows by bucket, and can outlast a change of the bucket count.
+    private TabletDescriptor getBucketTablet(PartitionDescriptor partition, int bucketIndex) {
+        TableSchema schema = table.descriptor().getSchema();
+        if (!schema.hasSharedTablets() && partition.bucketCount() != schema.bucketCount()) {
+            throw new CinderException(ErrorCode.TRANSACTION_ABORTED, "The bucket count changed during the load");
+        }
+        return partition.tablets().get(bucketIndex);
     }
 
     private PartitionDescriptor getPartition(EncodedSegment segment) {

@@ -49,7 +49,7 @@ class TabletChooserTest {
 
     @Test
     void usesThreeNodesForThirtyPartitions() {
-        var chooser = new TabletChooser(new TransactionId(7), 1024, CLUSTER_SIZE, _ -> true);
+        var chooser = new TabletChooser(new TransactionId(7), CLUSTER_SIZE, _ -> true);
 
         assertThat(IntStream.range(0, 30)
                         .mapToObj(index -> chooser.chooseTablet(createPartition(index)))
@@ -73,7 +73,7 @@ class TabletChooserTest {
         List<PartitionDescriptor> partitions = IntStream.range(0, 30)
                 .mapToObj(index -> createStripedPartition(index, 31 - index))
                 .toList();
-        var chooser = new TabletChooser(new TransactionId(7), 32, 240, _ -> true);
+        var chooser = new TabletChooser(new TransactionId(7), 240, _ -> true);
 
         chooser.chooseTablets(partitions.getFirst(), partitions);
 
@@ -88,8 +88,7 @@ class TabletChooserTest {
 
     private static List<TabletDescriptor> chooseTabletsOverTime(PartitionDescriptor striped) {
         return LongStream.range(0, 30_000)
-                .mapToObj(
-                        id -> new TabletChooser(new TransactionId(600 * id), 32, 240, _ -> true).chooseTablet(striped))
+                .mapToObj(id -> new TabletChooser(new TransactionId(600 * id), 240, _ -> true).chooseTablet(striped))
                 .distinct()
                 .toList();
     }
@@ -106,13 +105,14 @@ class TabletChooserTest {
                                         .mapToObj(NodeId::new)
                                         .toList(),
                                 List.of()))
-                        .toList());
+                        .toList(),
+                32);
     }
 
     private Multiset<TabletDescriptor> chooseTablets(LongStream transactionIds, Predicate<NodeId> isHealthy) {
         return HashMultiset.create(transactionIds
-                .mapToObj(id ->
-                        new TabletChooser(new TransactionId(id), 1024, CLUSTER_SIZE, isHealthy).chooseTablet(partition))
+                .mapToObj(
+                        id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy).chooseTablet(partition))
                 .toList());
     }
 

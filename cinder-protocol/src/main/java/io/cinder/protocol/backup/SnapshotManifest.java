@@ -38,14 +38,15 @@ public record SnapshotManifest(
                     .map(partition -> new Partition(
                             partition.key(),
                             partition.tabletCount(),
-                            partition.tablets().stream().map(mapper).toList()))
+                            partition.tablets().stream().map(mapper).toList(),
+                            partition.bucketCount()))
                     .toList();
             return new Table(id, definition, mapped, routineLoads);
         }
     }
 
     /// @param tablets only those with a version
-    public record Partition(long key, int tabletCount, List<Tablet> tablets) {}
+    public record Partition(long key, int tabletCount, List<Tablet> tablets, int bucketCount) {}
 
     /// @param indexPath the file that lists the tablet's data files; null if it has no rows, or is not copied yet
     public record Tablet(

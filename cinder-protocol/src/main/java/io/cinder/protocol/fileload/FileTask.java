@@ -49,15 +49,21 @@ public sealed interface FileTask {
     record CopyFiles(Repository repository, BackupTask task) implements FileTask {}
 
     /// @param merged the result of another replica, which is cheaper to copy than the pieces are to merge
-    record Bucket(int index, TabletId tabletId, @Nullable MergedPart merged) {}
+    /// @param bucketCount that of the partition, which may be below the job's; 0 from release 0.1.0
+    record Bucket(int index, TabletId tabletId, @Nullable MergedPart merged, int bucketCount) {}
 
     record MergedPart(NodeIncarnation holder, TabletManifest manifest) {}
 
     /// @param holders each has all pieces of the attempt
     /// @param sharedTabletIndexes as in [FileTaskResult.SplitLoaded]
     record StagedSplit(long attemptId, List<NodeIncarnation> holders, List<Integer> sharedTabletIndexes) {
-        public boolean mayHavePieces(int tabletIndex) {
-            return sharedTabletIndexes.isEmpty() || sharedTabletIndexes.contains(tabletIndex);
+        /// Returns the indexes under which the split may have pieces for `bucket`.
+        public List<Integer> listPieceIndexes(Bucket bucket) {
+            return sharedTabletIndexes.isEmpty()
+                    ? List.of(bucket.index())
+                    : sharedTabletIndexes.stream()
+                            .filter(index -> index % bucket.bucketCount() == bucket.index())
+                            .toList();
         }
     }
 }

@@ -7,4 +7,15 @@ import java.util.List;
 ///
 /// @param key see [io.cinder.core.schema.Partitioning]
 /// @param tablets in the order of their [Stripes], and in each by bucket
-public record PartitionDescriptor(PartitionId id, long key, List<TabletDescriptor> tablets) {}
+/// @param bucketCount the table's when the partition was created
+public record PartitionDescriptor(PartitionId id, long key, List<TabletDescriptor> tablets, int bucketCount) {
+    public PartitionDescriptor {
+        // A coordinator of 0.1.0 sends no count, and has no further stripes.
+        bucketCount = bucketCount == 0 ? tablets.size() : bucketCount;
+    }
+
+    /// Describes a partition with one stripe.
+    public PartitionDescriptor(PartitionId id, long key, List<TabletDescriptor> tablets) {
+        this(id, key, tablets, tablets.size());
+    }
+}

@@ -18,6 +18,10 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
     public static final String UNLABELLED_LOADS_PROPERTY = "allow_unlabelled_loads";
 
+    public TableDefinition withBucketCount(int count) {
+        return new TableDefinition(name, schema.withBucketCount(count), replicaCount, properties);
+    }
+
     public TableDefinition withName(String newName) {
         return new TableDefinition(newName, schema, replicaCount, properties);
     }

@@ -14,7 +14,9 @@ import io.cinder.storage.segment.BucketFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Prunes partitions and buckets.
@@ -36,15 +38,21 @@ public final class TabletSelector {
         }
         long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds())
                 .orElse(null);
-        int bucketCount = definition.schema().bucketCount();
-        BitSet buckets = selectBuckets(hashes, bucketCount);
+        Map<Integer, BitSet> bucketsByCount = new HashMap<>();
         List<ScanTarget> targets = new ArrayList<>();
         for (PartitionSnapshot partition : PartitionKeys.selectPartitions(table, scan)) {
+            int bucketCount = partition.descriptor().bucketCount();
+            BitSet buckets = bucketsByCount.computeIfAbsent(bucketCount, count -> selectBuckets(hashes, count));
             for (int index = 0; index < partition.tabletVersions().length; index++) {
                 int bucket = index % bucketCount;
                 if (partition.tabletVersions()[index] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) {
                     TabletDescriptor tablet = partition.descriptor().tablets().get(index);
                     List<NodeId> nodeIds = tablet.replicaNodeIds();
+                    if (replicaNumber != null && replicaNumber >= nodeIds.size()) {
+                        throw new CinderException(
+                                ErrorCode.VERSION_NOT_AVAILABLE,
+                                "replica=%d of tabletId=%s is still being added".formatted(replicaNumber, tablet.id()));
+                    }
                     targets.add(new ScanTarget(
                             tablet.id(),
                             partition.tabletVersions()[index],

@@ -2,6 +2,7 @@ package io.cinder.server.sql;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateDatabase;
@@ -11,6 +12,7 @@ import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.RenameTable;
+import io.cinder.protocol.ddl.SetBucketCount;
 import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -24,6 +26,8 @@ import io.cinder.sql.statement.QualifiedName;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /// Turns a DDL statement into one coordinator command. Each needs the ADMIN privilege on its object.
@@ -59,6 +63,7 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
             case DdlStatement.AlterColumns alter -> createColumnChanges(alter, requestId, context);
             case DdlStatement.SetProperties set -> createPropertyChanges(set, requestId, context);
             case DdlStatement.RenameTable rename -> createRename(rename, requestId, context);
+            case DdlStatement.SetBucketCount set -> createBucketChange(set, requestId, context);
             case DdlStatement.DropTable drop ->
                 new DropTable(
                         requestId,
@@ -127,9 +132,27 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
             DdlStatement.SetProperties statement, UUID requestId, StatementContext context) {
         authorizeTable(statement.table(), context);
         FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "ALTER TABLE SET");
-        TableProperties.checkChanges(statement.properties());
+        Map<String, String> properties = new TreeMap<>(statement.properties());
+        int replicaCount = TableProperties.removeReplicaCount(properties).orElse(0);
+        TableProperties.checkChanges(properties);
         return new SetTableProperties(
-                requestId, context.readTable(statement.table()).id(), statement.properties());
+                requestId, context.readTable(statement.table()).id(), properties, replicaCount);
+    }
+
+    private static DdlCommand createBucketChange(
+            DdlStatement.SetBucketCount statement, UUID requestId, StatementContext context) {
+        authorizeTable(statement.table(), context);
+        FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "Changing BUCKETS");
+        TableDescriptor table = context.readTable(statement.table());
+        List<Integer> columnIds = statement.hashColumnNames().stream()
+                .map(name -> table.getSchema().findColumn(name).map(Column::id).orElse(-1))
+                .toList();
+        if (!columnIds.equals(table.getSchema().hashColumnIds())) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot change the hash columns of table '%s', only its bucket count".formatted(table.getName()));
+        }
+        return new SetBucketCount(requestId, table.id(), statement.bucketCount());
     }
 
     static String authorizeDatabase(String databaseName, StatementContext context) {

@@ -17,7 +17,7 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -27,7 +27,7 @@ public final class TableProperties {
     private static final String REPLICATION_ALLOCATION = "replication_allocation";
     private static final Pattern DEFAULT_TAG = Pattern.compile("^\\s*tag\\.location\\.default\\s*:");
     /// The smallest group in which a majority survives the loss of one replica.
-    private static final String DEFAULT_REPLICA_COUNT = "3";
+    private static final int DEFAULT_REPLICA_COUNT = 3;
 
     /// A change of these does not affect the meaning or the location of stored rows.
     private static final List<String> ALTERABLE_KEYS = List.of(
@@ -44,7 +44,7 @@ public final class TableProperties {
 
     public static TableDefinition createDefinition(DdlStatement.CreateTable statement, int featureLevel) {
         Map<String, String> properties = new TreeMap<>(statement.properties());
-        int replicaCount = removeReplicaCount(properties);
+        int replicaCount = removeReplicaCount(properties).orElse(DEFAULT_REPLICA_COUNT);
         List<String> unsupportedKeys = properties.keySet().stream()
                 .filter(key -> !STORED_KEYS.contains(key))
                 .toList();
@@ -70,7 +70,7 @@ public final class TableProperties {
             if (!ALTERABLE_KEYS.contains(key)) {
                 throw new CinderException(
                         ErrorCode.UNSUPPORTED,
-                        "Table property '%s' cannot be set; ALTER TABLE takes %s"
+                        "Table property '%s' cannot be set; ALTER TABLE takes replication_num, %s"
                                 .formatted(key, String.join(", ", ALTERABLE_KEYS)));
             }
         }
@@ -115,16 +115,19 @@ public final class TableProperties {
                 column -> CurrentTimeDefault.isUsedBy(column) ? column : ColumnDefaults.normalizeColumn(column, zone));
     }
 
-    private static int removeReplicaCount(Map<String, String> properties) {
+    static OptionalInt removeReplicaCount(Map<String, String> properties) {
         String key = properties.containsKey(REPLICATION_NUM) ? REPLICATION_NUM : REPLICATION_ALLOCATION;
-        String text = Objects.requireNonNullElse(properties.remove(key), DEFAULT_REPLICA_COUNT);
+        String text = properties.remove(key);
+        if (text == null) {
+            return OptionalInt.empty();
+        }
         Integer replicaCount =
                 Ints.tryParse(DEFAULT_TAG.matcher(text).replaceFirst("").strip());
-        if (replicaCount == null) {
+        if (replicaCount == null || replicaCount < 1) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Property %s must be a replica count, but is '%s'".formatted(key, text));
         }
-        return replicaCount;
+        return OptionalInt.of(replicaCount);
     }
 }

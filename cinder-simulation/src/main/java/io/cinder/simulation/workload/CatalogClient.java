@@ -10,6 +10,8 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.push.PushOutcome;
@@ -21,13 +23,17 @@ import io.cinder.protocol.audit.FinishAudit;
 import io.cinder.protocol.audit.ScanAuditLog;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.SnapshotPoint;
+import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.ListRecycleBin;
 import io.cinder.protocol.ddl.RecoverEntry;
 import io.cinder.protocol.ddl.RenameTable;
+import io.cinder.protocol.ddl.SetBucketCount;
+import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.Overwrite;
 import io.cinder.server.NodeServices;
@@ -36,6 +42,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -87,12 +94,13 @@ final class CatalogClient {
     CompletableFuture<?> runRandomStep() {
         Collections.rotate(tables, random.nextInt(2));
         Table table = tables.getFirst();
-        CompletableFuture<?> step = switch (table.payloads.isEmpty() ? -1 : random.nextInt(7)) {
+        CompletableFuture<?> step = switch (table.payloads.isEmpty() ? -1 : random.nextInt(8)) {
             case 0 -> swapTables().thenCompose(_ -> addPayload(table, null));
             case 1 -> overwriteTable(table);
             case 2 -> dropAndRecoverTable(table, tables.getLast());
             case 3 -> truncateAndRecoverPartitions(table);
             case 4 -> pushPayload(table, cluster.drawElement(table.payloads), null);
+            case 5 -> alterLayout(table);
             default -> addPayload(table, null);
         };
         return step.thenCompose(_ -> checkTable(
@@ -147,6 +155,24 @@ final class CatalogClient {
                     PromiseViolation.Promise.CORRECTED,
                     "The audit log has requestIds=%s, expected %s".formatted(ids, auditedIds));
         }
+    }
+
+    /// The faults assume at least three replicas, so the count alternates between that and four.
+    private CompletableFuture<?> alterLayout(Table table) {
+        int replicaCount = Math.min(cluster.getNodes().size(), TableAdministrator.REPLICA_COUNT + random.nextInt(2));
+        var widening = new AlterColumns.Widen(new Column(0, "sku", DataType.STRING, false), false, null);
+        return cluster.callLeader(new SetTableProperties(cluster.createRequestId(), table.id, Map.of(), replicaCount))
+                .thenCompose(_ ->
+                        cluster.callLeader(new AlterColumns(cluster.createRequestId(), table.id, List.of(widening))))
+                .thenCompose(_ -> cluster.callLeader(new ReadSnapshot(0, 0, List.of())))
+                .thenCompose(snapshot -> requireNonNull(snapshot.catalog())
+                                .findTable(table.id)
+                                .orElseThrow()
+                                .getSchema()
+                                .hasSharedTablets()
+                        ? cluster.callLeader(
+                                new SetBucketCount(cluster.createRequestId(), table.id, random.nextInt(1, 4)))
+                        : CompletableFuture.completedFuture(Empty.INSTANCE));
     }
 
     private CompletableFuture<?> overwriteTable(Table table) {

@@ -76,6 +76,9 @@ public final class DdlParser {
         if (tokens.accept("RENAME TO", "RENAME AS", "RENAME")) {
             return Optional.of(parseRename(tokens, table, /* swaps= */ false));
         }
+        if (tokens.accept("MODIFY DISTRIBUTION DISTRIBUTED BY", "DISTRIBUTED BY")) {
+            return Optional.of(parseDistribution(tokens, table));
+        }
         if (tokens.accept("SWAP WITH")) {
             return Optional.of(parseRename(tokens, table, /* swaps= */ true));
         }
@@ -92,6 +95,16 @@ public final class DdlParser {
         boolean ifExists = tokens.accept("IF EXISTS");
         return Optional.of(
                 new DdlStatement.DropPartition(table, tokens.parseIdentifier(), ifExists, tokens.accept("FORCE")));
+    }
+
+    private static DdlStatement parseDistribution(TokenCursor tokens, QualifiedName table) {
+        List<String> columnNames = List.of();
+        if (!tokens.accept("RANDOM")) {
+            tokens.expect("HASH", "RANDOM");
+            columnNames = tokens.parseParenthesizedList(tokens::parseIdentifier);
+        }
+        tokens.expect("BUCKETS", "DEFAULT BUCKETS");
+        return new DdlStatement.SetBucketCount(table, columnNames, tokens.parseInteger());
     }
 
     private static DdlStatement parseRename(TokenCursor tokens, QualifiedName table, boolean swaps) {

@@ -33,6 +33,9 @@ public sealed interface DdlStatement {
     /// @param swaps whether the table exchanges names with another
     record RenameTable(QualifiedName table, QualifiedName newName, boolean swaps) implements DdlStatement {}
 
+    /// @param hashColumnNames empty for `RANDOM`
+    record SetBucketCount(QualifiedName table, List<String> hashColumnNames, int bucketCount) implements DdlStatement {}
+
     sealed interface ColumnChange {}
 
     record AddColumn(Column column, @Nullable String comment) implements ColumnChange {}

@@ -136,7 +136,7 @@ public final class PieceMerger {
 
     private CompletableFuture<Void> mergePieces(
             FileTask.MergeTablets task, FileTask.Bucket bucket, SegmentArena arena, BooleanSupplier isCancelled) {
-        var pieces = new PieceReader(context, peers, task, bucket.index());
+        var pieces = new PieceReader(context, peers, task, bucket);
         StorageDisk disk = replicas.selectDisk(bucket.tabletId());
         return writePart(
                 disk,

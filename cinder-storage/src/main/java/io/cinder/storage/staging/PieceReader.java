@@ -40,35 +40,37 @@ final class PieceReader {
         }
     }
 
+    private record FirstPiece(StagedSplit split, PieceId id) {}
+
     private final NodeContext context;
     private final PeerClient peers;
 
     private final FileTask.MergeTablets task;
-    private final int bucketIndex;
-    private final Iterator<StagedSplit> splits;
+    private final Iterator<FirstPiece> firstPieces;
     private final Deque<Fetch> fetches = new ArrayDeque<>();
 
-    PieceReader(NodeContext context, PeerClient peers, FileTask.MergeTablets task, int bucketIndex) {
+    PieceReader(NodeContext context, PeerClient peers, FileTask.MergeTablets task, FileTask.Bucket bucket) {
 
         this.context = context;
         this.peers = peers;
 
         this.task = task;
-        this.bucketIndex = bucketIndex;
-        this.splits = task.splits().stream()
-                .filter(split -> split.mayHavePieces(bucketIndex))
+        this.firstPieces = task.splits().stream()
+                .flatMap(split -> split.listPieceIndexes(bucket).stream()
+                        .map(index ->
+                                new FirstPiece(split, new PieceId(split.attemptId(), task.partitionKey(), index, 0))))
                 .iterator();
     }
 
     boolean hasRemaining() {
-        return splits.hasNext() || !fetches.isEmpty();
+        return firstPieces.hasNext() || !fetches.isEmpty();
     }
 
     /// Returns the next piece, or nothing for a split without rows in the bucket. Calls must not overlap.
     CompletableFuture<Optional<ByteBuffer>> readPiece() {
-        while (fetches.size() < PREFETCH_COUNT && splits.hasNext()) {
-            StagedSplit split = splits.next();
-            fetches.add(startFetch(split, new PieceId(split.attemptId(), task.partitionKey(), bucketIndex, 0)));
+        while (fetches.size() < PREFETCH_COUNT && firstPieces.hasNext()) {
+            FirstPiece first = firstPieces.next();
+            fetches.add(startFetch(first.split(), first.id()));
         }
         Fetch fetch = fetches.remove();
         return fetch.response.thenApply(response -> {

@@ -7,6 +7,7 @@ import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawHttpClient;
 import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -132,6 +133,27 @@ class CatalogStatementsTest {
             assertThat(executeSql("ALTER TABLE sales MODIFY COLUMN " + definition))
                     .contains("UNSUPPORTED");
         }
+    }
+
+    @Test
+    void changesBucketCountOfNewPartitionsAndReplicaCountOfAll() {
+        executeAll(
+                "ALTER TABLE sales MODIFY DISTRIBUTION DISTRIBUTED BY HASH(id) BUCKETS 5",
+                "ALTER TABLE sales SET ('replication_num' = '4')",
+                "INSERT INTO sales VALUES (3, '2020-01-01', 'c'), (3, '2020-01-02', 'c')");
+
+        assertThat(cluster.queryRows(database, "SHOW PARTITIONS FROM sales WHERE Buckets = 5"))
+                .singleElement()
+                .asString()
+                .contains("p20200102");
+        RawRequest read = RawRequest.ofSql(database, "SELECT COUNT(*) FROM sales WHERE id IN (1, 2, 3)")
+                .withReplica(3);
+        Waits.waitUntil(
+                "the added replicas answer",
+                TestCluster.TIMEOUT,
+                () -> cluster.sendRequest(0, read).hasSucceeded());
+        assertThat(cluster.sendRequest(0, read).body()).contains("[[4]]");
+        executeAll("DROP TABLE sales FORCE");
     }
 
     @Test

@@ -1,0 +1,129 @@
+package io.cinder.coordinator.replication;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.coordinator.placement.ReplicaPlacer;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.coordinator.Command;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Gives each tablet the replica count of its table, one replica at a time. Confined to the event loop.
+///
+/// Each step is half of a move: a new replica counts once it has caught up, and a retired one stays a repair source
+/// until all others hold its versions.
+public final class ReplicaCountAdjuster implements LeaderTask {
+    /// Choosing a target costs up to 0.3 ms with 1,000 nodes, and blocks commits meanwhile.
+    private static final int MAX_TABLETS_PER_PASS = 64;
+
+    private final NodeRegistry nodes;
+    private final CatalogState catalog;
+    private final TabletDirectory tablets;
+    private final int maxIncomingPerNode;
+    private final SequencedSet<TabletState> pendingTablets = new LinkedHashSet<>();
+    private Map<TableId, Integer> scannedReplicaCounts = Map.of();
+    private long scannedCatalogVersion;
+
+    /// @param plan supplies the quota, which is that of decommissioning
+    public ReplicaCountAdjuster(NodeRegistry nodes, CatalogState catalog, TabletDirectory tablets, MovePlan plan) {
+        this.nodes = nodes;
+        this.catalog = catalog;
+        this.tablets = tablets;
+        this.maxIncomingPerNode = plan.getQuota(MovePlan.Reason.DECOMMISSION);
+    }
+
+    @Override
+    public List<Command<?>> planCommands(long logTimeMillis) {
+        if (catalog.getVersion() != scannedCatalogVersion) {
+            scanAlteredTables();
+        }
+        if (pendingTablets.isEmpty()) {
+            return List.of();
+        }
+        var commands = new ArrayList<Command<?>>();
+        Multiset<NodeId> incomingCounts = tablets.countIncomingReplicas();
+        for (int count = Math.min(MAX_TABLETS_PER_PASS, pendingTablets.size()); count > 0; count--) {
+            TabletState tablet = pendingTablets.removeFirst();
+            if (isUnsettled(tablet) && tablets.findTablet(tablet.getId()).isPresent()) {
+                pendingTablets.addLast(tablet);
+                if (tablet.getPartition().isRetained() && tablet.getPlacement().incoming() == null) {
+                    (tablet.getExcessReplicaCount() < 0
+                                    ? chooseTarget(tablet, incomingCounts)
+                                    : chooseRetiredNode(tablet))
+                            .ifPresent(nodeId ->
+                                    commands.add(new ReplicaMoves.AdjustReplicaCount(tablet.getId(), nodeId)));
+                }
+            }
+        }
+        return commands;
+    }
+
+    private void scanAlteredTables() {
+        Map<TableId, Integer> previousCounts = scannedReplicaCounts;
+        Predicate<TableState> isAltered =
+                table -> previousCounts.getOrDefault(table.getId(), 0) != getReplicaCount(table);
+        List<TableState> tables = catalog.listRetainedTables();
+        Stream.concat(
+                        tables.stream().filter(isAltered).flatMap(table -> table.copyPartitions().stream()),
+                        tablets.getDroppedPartitions().values().stream()
+                                .filter(partition -> isAltered.test(partition.getTable())))
+                .flatMap(partition -> partition.getTablets().stream())
+                .filter(ReplicaCountAdjuster::isUnsettled)
+                .forEach(pendingTablets::add);
+        scannedReplicaCounts =
+                tables.stream().collect(Collectors.toMap(TableState::getId, ReplicaCountAdjuster::getReplicaCount));
+        scannedCatalogVersion = catalog.getVersion();
+    }
+
+    private Optional<NodeId> chooseTarget(TabletState tablet, Multiset<NodeId> incomingCounts) {
+        Optional<NodeId> target = new ReplicaPlacer(
+                        nodes.getNodes(),
+                        incomingCounts::count,
+                        nodeId -> tablets.getNodeTablets(nodeId).size(),
+                        null)
+                .findReplacement(tablet.getPlacement().getCurrentNodeIds())
+                .filter(nodeId -> incomingCounts.count(nodeId) < maxIncomingPerNode);
+        target.ifPresent(incomingCounts::add);
+        return target;
+    }
+
+    /// Prefers a dead or leaving node, then one in a shared rack, then the highest replica number.
+    private Optional<NodeId> chooseRetiredNode(TabletState tablet) {
+        List<NodeRecord> holders = tablet.getPlacement().getCurrentNodeIds().reversed().stream()
+                .map(nodes::getNode)
+                .toList();
+        Multiset<String> racks = HashMultiset.create(
+                Lists.transform(holders, node -> node.descriptor().rack()));
+        return holders.stream()
+                .min(Comparator.comparing(NodeRecord::isAlive)
+                        .thenComparing(NodeRecord::isUsable)
+                        .thenComparingInt(node -> -racks.count(node.descriptor().rack())))
+                .map(NodeRecord::getId);
+    }
+
+    /// A running addition may end after the table's count has been lowered again.
+    private static boolean isUnsettled(TabletState tablet) {
+        return tablet.getExcessReplicaCount() != 0 || tablet.getPlacement().incoming() != null;
+    }
+
+    private static int getReplicaCount(TableState table) {
+        return table.getDescriptor().definition().replicaCount();
+    }
+}
