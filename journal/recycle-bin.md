@@ -56,3 +56,8 @@ partitions of 4 buckets. The small one ran first, in cold JVMs.
 | `MODIFY COLUMN`, `SET` | 45 to 237 | 13 to 32 |
 | `CREATE TABLE AS` | 232 to 570 | 1,502 to 2,512 |
 | `INSERT OVERWRITE` | 271 to 413 | 1,375 to 1,751 |
+| Bucket or replica count, in a later run | 16 to 87 | 15 to 31 |
+| Until every tablet has a fourth replica | 2,254 to 2,870 | 2,612 to 3,205 |
+
+That run also found a wrong guess: a guard against loads that divide their rows by an old bucket count stalled restores, which
+address tablets by index. It now applies only to tables without shared tablets.
