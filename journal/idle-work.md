@@ -26,6 +26,21 @@ from the one above, so the gain of each change is unknown.
 |--:|--:|--:|--:|--:|
 | 0.26, 0.27 | 0.27, 0.32 | 0.08, 0.09 | 0.10, 0.10 | **0.70, 0.78** |
 
-**The target is missed.** After three idle minutes on a busy machine, a node still used 0.88%: the compilers 0.10, the event loop
+**That missed the target.** After three idle minutes on a busy machine, a node still used 0.88%: the compilers 0.10, the event loop
 0.37 and G1 refinement 0.24, with 20 wake-ups a second. The next things to try are that thread, and sending the poll for
 routine loads together with the heartbeat.
+
+## Fewer wake-ups
+
+Figures are percent of a core per node, from each thread's scheduler statistics, so each row is that change's own.
+
+| Thread | Change | Before | After |
+|---|---|--:|--:|
+| G1 refinement | It predicts from the last allocation rate, and so woke 20 times a second long after a load. Application threads now refine their own cards. | 0.17 | 0 |
+| Monitor deflation | Every 10 s instead of 250 ms | 0.025 | 0.001 |
+| The check of MySQL write timeouts | A platform thread; the virtual one woke three | 0.045 | 0.016 |
+| Event loop | A heartbeat counts as the routine load poll of a node without tasks, and its response says when to poll again (a128208). Wake-ups fell from 9.8 to 6.7 a second. | 0.31 to 0.35 | 0.21 to 0.23 |
+| Compilers | The [default threshold](jvm-settings.md#what-keeps-compiling); 250 calls are two minutes of heartbeats | 0.23 to 0.45 | 0.02 to 0.06 |
+
+Two clusters then used **0.38% and 0.43%**, 15 to 30 s after a load, which meets the target. Polling less often was
+rejected, because it would delay the takeover of a failed node's Kafka partitions.

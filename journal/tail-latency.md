@@ -75,15 +75,60 @@ On four idle cores, the second row took 3.2 and 4.4 s. A class archive (3.6 s) s
 thresholds for the JDK's class generators in one run under load. A start costs 10 to 15 CPU-seconds, half of them in the optimizing compiler, and these
 machines take up to 5 ms to provide a MiB of memory. In a local cluster, the other nodes lose that time.
 
-## What remains
+## A baseline in the same run
 
-[Performance](../docs/performance.md#tail-latency) has the final runs. The restart misses both of its targets on shared
-cores.
+The control ran later and on another table, so it could not show what one client sees. Since d8563ce, limits come from the
+10 s before the fault. The warm-up and the capacity test fill the same table, so it grows by about 40% until the end
+instead of tripling. That growth counts against the fault, and the table is several times as large as before.
 
-A `day` of 120 s on 120 small nodes and 22 vCPUs, with 30,000 replicas and 34 pushes a second, had no failed query. But
-5.4% of its queries took over 2 s, and push p99 was 5.5 s. The cores were 95% busy. The first 17 s had the file load, cold
-code and the loss of the leader; that they hold the slow requests is a guess. Its table stayed too small for the
-refusals of the [full run](scale.md).
+Exactly 1% of the queries are the slowest kind, so one more of them in a window changed its p99 severalfold. Windows now
+hold whole periods of the mix. A ring of smaller tables would keep the size constant, but makes each query cheaper.
+
+## Shadow scans
+
+A resumed node answers probes long before it has repaired its replicas, and a restarted one got a growing share of real
+scans. Each such scan waited for a hedge. Since 64a7fa5, such a node gets only copies of its scans, one at a time, until
+three have kept up. In `ScanRoutingTest`, only the first of 11 queries waits for a slow node. On real processes the gain
+was not measured by itself, and one of four resumes still missed.
+
+## The restart under load
+
+**Both targets are missed on shared cores.** At 1,420 pushes a second, the machine was about 70% busy with one node down.
+The restart saturated it, and the open loop never let the queues drain: [p99 reached 5 to 18 s](../docs/performance.md#tail-latency).
+At 510 a second on a slower machine, only the selective query missed, with 140 ms against 134. Three new clusters then
+ran side by side, at 1,430 to 1,570 a second and without a failed request:
+
+| Variant | Listed as alive, s | Push p99, ms (healthy) | Query p99, ms |
+|---|--:|---|---|
+| The earlier compiler and refinement threads, and thresholds | 8.8 | 868 (46) | 3,359 (86) |
+| [Today's](jvm-settings.md#the-cpu-time-of-a-start) | 7.1 | 217 (40) | 628 (74) |
+| Today's, without the benchmark's reads of each replica | 5.0 | 145 (97) | 624 (131) |
+
+The restarted node takes 2.2 to 3.3 cores: about 0.7 to compile, 0.6 to prefault its heap, and up to 1.4 for background
+storage work. Pacing the last two like a file load is the next thing to try. Its ports open after 3.3 s; the benchmark also
+waits for the cluster status, which is up to 2 s old.
+
+## The day
+
+All runs had 120 small nodes on tmpfs, 30,000 replicas, and about two minutes of faults. The first is of an earlier build.
+
+| Pushes and queries a second | vCPUs, busy | Queries over 2 s | Failed | Push p99, ms |
+|---|---|--:|--:|--:|
+| 34 pushes | 22, 95% | 5.4% | 0 | 5,500 |
+| 34 and 10 | 24, beside another test | 1.4% | 0 | 2,732 |
+| 67 and 20, with the changes below | 32, 78% | 0 of 2,458 | 0 | 657 |
+| 34 and 10, with them, on another machine | 32, 66% | **3 of 1,114** | 0 | 1,227 |
+
+A log of each request put the slow queries of the second run in its first 5 s of traffic. There the file load and the verifier reach cold code in
+120 JVMs at once, which alone gives latencies of a second, and the first fault pauses the leader. The query nodes also had
+one carrier thread for all statements. They now have four, and the small nodes' class archive covers file loads. Neither
+change was measured by itself. The last run misses the target, again within 4 s of the first fault. Twenty minutes on 240 nodes
+were not repeated.
+
+**Pausing large aggregates failed.** A scan whose results exceed its buffer starts again, four tablets at a time. In 64a7fa5
+and 18e4856, aggregates paused their requests instead. That avoided every repetition in the simulation, but on real
+processes only 59 of 96 on 8 nodes, and none on 120, where the query took 2.6 to 3.2 s against 0.9 to 2.9. It also held
+more memory. 72c1907 removes it.
 
 ## The question for separate machines
 
