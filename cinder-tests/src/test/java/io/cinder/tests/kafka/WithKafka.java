@@ -1,5 +1,7 @@
 package io.cinder.tests.kafka;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.cli.Main;
 import io.cinder.tools.support.Waits;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /// Runs a `cinder` command with the `--kafka` option of a temporary broker, which is a test dependency only.
 /// During `verify`, the broker is restarted again and again.
@@ -22,6 +25,10 @@ public final class WithKafka {
     private WithKafka() {}
 
     public static void main(String[] arguments) throws Exception {
+        // The broker's INFO messages would bury the command's report.
+        for (String loggerName : List.of("kafka", "state.change.logger")) {
+            ((Logger) LoggerFactory.getLogger(loggerName)).setLevel(Level.WARN);
+        }
         int exitCode;
         try (var broker = new KafkaBroker()) {
             var finished = new CountDownLatch(1);
