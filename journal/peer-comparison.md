@@ -70,4 +70,5 @@ The first two trials gave each node of one cluster its own setting.
 ## What failed
 
 A run with 120 s of warm-up ended when a JVM could not commit memory; four clusters and their input shared 128 GiB. The
-`file-load` scenario with 20 GB had not finished after 400 s on 8 contended vCPUs.
+`file-load` scenario with 20 GB had not finished after 400 s on 8 contended vCPUs. With 4 GB on 8 vCPUs, it reached
+97 MB per CPU-second and 488 MB/s, which was also below the rate of pushes. That cause was not found.
