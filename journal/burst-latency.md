@@ -71,7 +71,7 @@ them: it has the same user, table and size.
 [The figures](../docs/performance.md#overload) come from two clusters at once, with the tracing patch and `tcp_mem` raised to
 12 GB, because the gateways' send buffers share the kernel. The runs with slow uploads and faults used tmpfs.
 
-- With 480 gateways, p99 is the slowest of 81 pushes. It arrived 0.16 s into the burst, and waited 380 ms until its headers
+- In the first run with 480 gateways, p99 is the slowest of 81 pushes. It arrived 0.16 s into the burst, and waited 380 ms until its headers
   and body were read. The next took 149 ms, and p90 was 94. The HTTP threads' first 0.3 s have not been profiled.
 - With 2,000 gateways, the burst cost 72 CPU-seconds more than the control. The compiler took 20 of them, because the burst
   runs first. Copies and merges took 18, mostly in the kernel. A slower drain also meets more queries, which took 8.
