@@ -37,7 +37,53 @@ label. Each run does all 71 without faults, and then random ones under faults.
 After each run, the checker must reject 28 tampered copies of the record, such as a doubled load or a stale read, and
 13 after a recovery run. It rejected all of them in every run that reached its final reads.
 
-## Results on the release
+## Results before 0.2.0
+
+These runs use a newer recorder and checker, over HTTP only. Each disk is an ext4 image, so a power loss discards unsynced
+writes. The 19 faults add that, deleted data files, one failed disk of two, a replaced leader and a reconnect burst to kills,
+pauses, partitions, and old, empty and full disks. Pushes, two-phase pushes, file loads and a Kafka load run throughout.
+With `target-tablet-bytes` at 3 MB, one partition grew from 1 to as many as 69 tablets.
+
+| Promise | Added rule |
+|---|---|
+| Revert, delete | Each read after the answer omits exactly those rows, also after a retry of their load. |
+| `AS OF` | It repeats an earlier result exactly, and is refused only after a purge of its table. |
+| Purge | No result changes. Four batches are loaded, a node's disk is copied, their removals are purged, and the copy returns. |
+| Lifecycle | Under `DROP`, `TRUNCATE`, `RECOVER`, `INSERT OVERWRITE`, `RENAME`, `SWAP`, corrections and purges, a database of two tables is one linearizable register. No old label loads again. |
+| Backup | A restored table equals a query at the backup's version. After all batches are resent, each is there once, unless it was removed before. The resumed Kafka job has a prefix of each partition. |
+| Joins, top groups | Star joins and `ORDER BY total DESC LIMIT n` equal the model's result at their snapshot. `EXPLAIN ANALYZE` showed both on replicas. |
+
+| Seed | Commit | Faults | Committed batches | Answered reads | Kafka rows | Reverts and deletes | Purges | Restores | Replicas discarded from old disks | Wrong answers | Stall reports |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | a46bc821 | 2 | 436 | 383 | 25,750 | 19 | 7 | 2 | 0 | 0 | 0 |
+| 2 | b422d639 | 7 | 1,210 | 772 | 68,150 | 51 | 12 | 3 | 0 | 0 | 2 |
+| 3 | febdf702 | 7 | 1,865 | 1,202 | 72,550 | 104 | 24 | 6 | 37 | 0 | 0 |
+| 4 | d47ad745 | 10 | 2,078 | 1,324 | 55,600 | 127 | 29 | 5 | 0 | 0 | 0 |
+| 5 | 6d3a10df | 10 | 3,304 | 1,949 | 109,700 | 179 | 35 | 7 | 30 | 0 | 0 |
+
+Together they had all 19 faults, at a load average of 20 to 45 on 8 cores. The checker rejects all 28 corrupted copies of
+the first three records, and all 29 of the others.
+
+**One full disk empties the recycle bin.** Seed 4 first failed: a node was full for 5 s, and five tables expired on all
+replicas, two within 0.3 s of their drop. They had a few thousand rows at most, and the node lacked 620 MB. The manual documents
+this, so the rule now accepts it, but only during that fault and if `RECOVER` reports the loss. The policy is unchanged,
+although it gives up data that cannot be replaced for almost no space.
+
+**Seed 2 failed the rule against stalls twice.** One node answered no query for 19 s, starting 9 s before another was paused.
+Those were its first statements, and seeds 1 to 3 had `warm-up=false`; with the default it did not recur. Later, a query on each
+node timed out after 6 s. They began just after the restart from a power loss, and before a disk was filled. We suspect cold
+JVMs without CPU time in both cases, but have not shown it. In the other runs, the slowest probe during a fault took 2.0 s.
+
+**A purge could succeed without erasing anything**, if its table was dropped before it had read its scope. The recycle bin
+then kept the removed rows. Reading the code found this, and `RecycleBinTest` reproduced it. 37dc2af1 fixes it.
+
+Errors of the check: the old-disk fault of a node did nothing in seed 2, so a run now fails unless it discards a replica.
+One corrupted copy of seed 3 changed a corrected batch, and so missed its intended rule; it now changes the other batches.
+
+Not covered: upgrades, the MySQL protocol, S3, `FOR TIME AS OF`, overwrites of single partitions, whether purged bytes leave
+the disks, and overload. By the code, an old disk also discards the purged table's only replica if `replication_num` is 1.
+
+## Results on release 0.1.0
 
 The released code is aa4d8dd, which extends the last fix of 06d71b1. That commit differs from 63b7358 by two fixes, to the lag count and to node liveness after a recovery,
 and a47fb0c differs from that by a comment. Each run but the last had 270 s of faults, and seeds 2 and 3 together had all 25 kinds.
