@@ -92,12 +92,17 @@ final class ConsolePage implements AutoCloseable {
         return !browser.findElements(By.tagName(tagName)).isEmpty();
     }
 
-    /// Returns the errors since the last call, except for failed requests.
+    /// Ends the polls of the page.
+    void leavePage() {
+        browser.get("about:blank");
+    }
+
+    /// Returns the errors since the last call, except for error responses.
     List<String> takeScriptErrors() {
         return browser.manage().logs().get(LogType.BROWSER).getAll().stream()
                 .filter(entry -> entry.getLevel().equals(Level.SEVERE))
                 .map(LogEntry::getMessage)
-                .filter(message -> !message.contains("Failed to load resource"))
+                .filter(message -> !message.contains("the server responded with a status"))
                 .toList();
     }
 

@@ -186,6 +186,9 @@ class ConsoleTest {
             page.waitForText("health", "Data unavailable");
             cluster.getLocalCluster().getCoordinators().getFirst().kill();
             page.waitForText("health", OUTAGE_WARNING);
+
+            page.leavePage();
+            assertThat(page.takeScriptErrors()).allMatch(error -> error.matches(".*/api/.* net::ERR_\\w+"));
         }
     }
 
