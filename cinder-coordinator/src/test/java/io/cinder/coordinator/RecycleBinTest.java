@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.ViewDefinition;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.PurgeHistory;
 import io.cinder.protocol.correction.ReadPurgeScope;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.SnapshotPoint;
 import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateView;
 import io.cinder.protocol.ddl.DropCause;
 import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropPartition;
@@ -98,6 +100,20 @@ class RecycleBinTest {
         assertThat(cluster.readCatalog().tables()).containsExactly(table);
         assertThat(cluster.readVersions(table, 0)).containsExactly(1, 1);
         assertThat(listItems()).singleElement().matches(item -> item.isTable("old_retail", "returns"));
+    }
+
+    @Test
+    void viewsReadTheirOwnDatabaseAfterItsRecoveryUnderAnotherName() {
+        var view = new ViewDefinition("totals", "root", "retail", "SELECT COUNT(*) FROM sales", List.of(), "");
+        cluster.call(new CreateView(cluster.createRequestId(), "retail", view, false, false));
+        cluster.call(new DropDatabase(cluster.createRequestId(), "retail", false, false));
+
+        cluster.call(createRecovery(1, "old_retail"));
+
+        cluster.group.electReloadedLeader();
+        assertThat(cluster.readCatalog().views())
+                .map(recovered -> recovered.definition().defaultDatabase())
+                .containsExactly("old_retail");
     }
 
     @Test

@@ -175,6 +175,7 @@ public final class RecycleBin {
                 names.put(table, table.getDescriptor().getName());
             }
             deleteEntry(entry);
+            catalog.getViews().renameDatabase(entry.database(), name);
             catalog.putDatabase(new DatabaseDescriptor(entry.database().id(), name));
             catalog.setTableNames(names);
         }

@@ -7,6 +7,7 @@ import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.id.DatabaseId;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.ViewDescriptor;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,17 @@ public final class StoredViews {
 
     public void removeView(ViewDescriptor view) {
         storedViews.deleteValue(requireNonNull(idsByView.remove(view)));
+    }
+
+    /// Keeps the unqualified names of a database's views in that database, because another may take its old name.
+    void renameDatabase(DatabaseDescriptor database, String newName) {
+        for (ViewDescriptor view : listViews()) {
+            if (view.databaseId().equals(database.id())
+                    && view.definition().defaultDatabase().equalsIgnoreCase(database.name())) {
+                removeView(view);
+                addView(new ViewDescriptor(database.id(), view.definition().withDefaultDatabase(newName)));
+            }
+        }
     }
 
     void removeDatabase(DatabaseId databaseId) {

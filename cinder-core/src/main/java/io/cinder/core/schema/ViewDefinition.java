@@ -11,4 +11,8 @@ public record ViewDefinition(
     /// @param sourceName its name in the result of the query, which gains columns if the table of a `*` does
     /// @param type the type when the view was created
     public record ViewColumn(String name, String sourceName, DataType type, boolean nullable) {}
+
+    public ViewDefinition withDefaultDatabase(String databaseName) {
+        return new ViewDefinition(name, definer, databaseName, sql, columns, comment);
+    }
 }
