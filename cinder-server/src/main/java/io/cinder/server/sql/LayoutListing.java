@@ -32,9 +32,9 @@ final class LayoutListing {
     /// Null at feature level 1.
     private final @Nullable Map<TabletId, Long> tabletSizesBytes;
 
-    private record Tablet(PartitionSnapshot partition, int bucketIndex) {
+    private record Tablet(PartitionSnapshot partition, int index) {
         TabletDescriptor getDescriptor() {
-            return partition.descriptor().tablets().get(bucketIndex);
+            return partition.descriptor().tablets().get(index);
         }
     }
 
@@ -59,7 +59,7 @@ final class LayoutListing {
                 .addNumber(
                         "PartitionId", partition -> partition.descriptor().id().value())
                 .addText("Range", this::formatRange)
-                .addNumber("Buckets", partition -> partition.tabletVersions().length)
+                .addNumber("Buckets", partition -> partition.descriptor().bucketCount())
                 .addNumber(
                         "ReplicationNum", _ -> table.descriptor().definition().replicaCount())
                 .addNumber("VisibleVersion", partition -> Longs.max(partition.tabletVersions()))
@@ -82,8 +82,11 @@ final class LayoutListing {
         return new ResultTable<Tablet>()
                 .addNumber("TabletId", tablet -> tablet.getDescriptor().id().value())
                 .addText("PartitionName", tablet -> getName(tablet.partition()))
-                .addNumber("Bucket", Tablet::bucketIndex)
-                .addNumber("Version", tablet -> tablet.partition().tabletVersions()[tablet.bucketIndex()])
+                .addNumber(
+                        "Bucket",
+                        tablet ->
+                                tablet.index() % tablet.partition().descriptor().bucketCount())
+                .addNumber("Version", tablet -> tablet.partition().tabletVersions()[tablet.index()])
                 .addText(
                         "Replicas",
                         tablet -> formatNodeNames(tablet.getDescriptor().replicaNodeIds(), metadata))
