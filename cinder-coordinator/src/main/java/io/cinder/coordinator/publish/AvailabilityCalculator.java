@@ -61,8 +61,7 @@ public final class AvailabilityCalculator {
 
     public Availability computeAvailability() {
         Map<TableState, List<TabletState>> tabletsByTable = degradedTablets.stream()
-                .filter(tablet -> !tablet.getPartition().isDropped()
-                        && !tablet.getPartition().isStaged())
+                .filter(tablet -> !tablet.getPartition().isDropped())
                 .collect(Collectors.groupingBy(tablet -> tablet.getPartition().getTable()));
         return new Availability(tabletsByTable.entrySet().stream()
                 .flatMap(entry -> describeTable(entry.getKey().getDescriptor(), entry.getValue()).stream())

@@ -51,6 +51,10 @@ public record UserAccount(String name, String passwordHash, List<Grant> grants) 
         }
     }
 
+    public boolean isClusterAdministrator() {
+        return hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL);
+    }
+
     public void checkClusterAdministrator() {
         checkPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL);
     }

@@ -121,7 +121,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
     /// A load reveals its files through its rows and its errors, so grants on a table give access only to its files.
     private static FileSource restrictSource(
             FileSource source, UserAccount account, String databaseName, String tableName) {
-        if (account.hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL)) {
+        if (account.isClusterAdministrator()) {
             return source;
         }
         return source.restrictToSubdirectory(

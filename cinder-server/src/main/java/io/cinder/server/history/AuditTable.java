@@ -5,8 +5,6 @@ import io.cinder.core.schema.DataType;
 import io.cinder.protocol.audit.AuditEntry;
 import io.cinder.protocol.audit.ScanAuditLog;
 import io.cinder.protocol.node.NodeContext;
-import io.cinder.protocol.user.Grant;
-import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QuerySession;
 import io.cinder.query.SystemTable;
@@ -41,7 +39,7 @@ public record AuditTable(NodeContext node, Authenticator authenticator) {
 
     private Stream<AuditEntry> streamVisibleEntries(QuerySession session) {
         UserAccount account = Futures.awaitResult(authenticator.getAccount(session.user()));
-        boolean seesAll = account.hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL);
+        boolean seesAll = account.isClusterAdministrator();
         return Stream.iterate(
                         readPage(Long.MAX_VALUE, session),
                         page -> !page.isEmpty(),

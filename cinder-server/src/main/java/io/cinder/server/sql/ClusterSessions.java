@@ -8,8 +8,6 @@ import io.cinder.core.schema.DataType;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.NodeResponses;
 import io.cinder.protocol.rpc.Request;
-import io.cinder.protocol.user.Grant;
-import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryUsage;
 import io.cinder.sql.statement.RowFilter;
@@ -55,7 +53,7 @@ public final class ClusterSessions {
     /// A cluster administrator has access to all sessions, and any other user to its own.
     record Caller(String userName, boolean isAdministrator) {
         static Caller of(UserAccount account) {
-            return new Caller(account.name(), account.hasPrivilege(Privilege.ADMIN, Grant.ALL, Grant.ALL));
+            return new Caller(account.name(), account.isClusterAdministrator());
         }
 
         boolean canAccess(String ownerName) {
