@@ -201,6 +201,11 @@ class RecycleBinTest {
         cluster.advanceSeconds(2);
         assertThat(listItems()).hasSize(4);
 
+        // The 4,000 bytes of all entries would leave the disk below its reserve of 5,000.
+        node.usablePercent = 0;
+        cluster.advanceSeconds(10);
+        assertThat(listItems()).hasSize(4);
+
         node.usablePercent = 13;
         cluster.advanceSeconds(10);
         assertThat(listItems()).extracting(item -> item.partition().key()).containsExactly(2L, 3L);

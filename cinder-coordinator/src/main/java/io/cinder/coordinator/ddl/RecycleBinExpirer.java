@@ -13,10 +13,12 @@ import io.cinder.coordinator.node.NodeSpace;
 import io.cinder.coordinator.placement.UsageTracker;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.DiskReserve;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -166,15 +168,28 @@ public final class RecycleBinExpirer implements LeaderTask {
                         var space = new NodeSpace(
                                 report.getHeartbeat().usableBytes(),
                                 report.getHeartbeat().capacityBytes());
-                        long bytes = space.getMinUsableBytesForHistory()
-                                - space.usableBytes()
-                                - updateReclamation(node.getId(), space.usableBytes(), logTimeMillis);
-                        if (bytes > 0) {
+                        long usableBytes = space.usableBytes()
+                                + updateReclamation(node.getId(), space.usableBytes(), logTimeMillis);
+                        long bytes = space.getMinUsableBytesForHistory() - usableBytes;
+                        // If other files have filled the disk, its loads would fail even without the bin.
+                        if (bytes > 0
+                                && hasRecycledBytes(
+                                        node.getId(), DiskReserve.computeBytes(space.capacityBytes()) - usableBytes)) {
                             missingBytes.put(node.getId(), bytes);
                         }
                     });
         }
         return missingBytes;
+    }
+
+    private boolean hasRecycledBytes(NodeId nodeId, long minBytes) {
+        long totalBytes = 0;
+        for (Iterator<RecycleBin.Entry> entries =
+                        recycleBin.getEntries().values().iterator();
+                totalBytes < minBytes && entries.hasNext(); ) {
+            totalBytes += sumBytesByNode(entries.next()).getOrDefault(nodeId, 0L);
+        }
+        return totalBytes >= minBytes;
     }
 
     /// Returns the bytes that the node has yet to free.

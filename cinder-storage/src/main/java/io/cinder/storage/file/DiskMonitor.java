@@ -2,10 +2,10 @@ package io.cinder.storage.file;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.membership.DiskReserve;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -16,13 +16,11 @@ import org.slf4j.LoggerFactory;
 /// Loads stop at the reserve and repair stops at half of it. Compaction, reclamation and checkpoints, which free
 /// space, may use the rest.
 public final class DiskMonitor {
-    /// One merge then takes seconds. Nodes with small heaps usually share a disk, so they get a smaller share of it.
-    public static final long MAX_MERGE_BYTES = Math.min(1L << 30, MemoryPolicy.JVM.heapBytes() / 2);
+    /// The reserve has room for four merges at once.
+    public static final long MAX_MERGE_BYTES = DiskReserve.MAX_BYTES / 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
-    private static final int RESERVE_PERCENT = 5;
-    /// Room for four of the largest merges at once.
-    private static final long MAX_RESERVE_BYTES = 4 * MAX_MERGE_BYTES;
+
     private static final long FAILURE_LOG_INTERVAL_NANOS =
             Duration.ofSeconds(10).toNanos();
 
@@ -125,7 +123,7 @@ public final class DiskMonitor {
     }
 
     private long getReserveBytes() {
-        return Math.min(MAX_RESERVE_BYTES, space.capacityBytes() / 100 * RESERVE_PERCENT);
+        return DiskReserve.computeBytes(space.capacityBytes());
     }
 
     public record Space(long usableBytes, long capacityBytes) {}
