@@ -1,8 +1,8 @@
 package io.cinder.protocol.membership;
 
-/// The free space below which a disk refuses loads.
+/// The free space below which a disk refuses loads. A node with a heap under 2 GiB keeps less.
 public final class DiskReserve {
-    public static final long MAX_BYTES = 4L << 30;
+    private static final long MAX_BYTES = 4L << 30;
 
     private static final int CAPACITY_PERCENT = 5;
 

@@ -2,6 +2,7 @@ package io.cinder.storage.file;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -16,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /// Loads stop at the reserve and repair stops at half of it. Compaction, reclamation and checkpoints, which free
 /// space, may use the rest.
 public final class DiskMonitor {
-    /// The reserve has room for four merges at once.
-    public static final long MAX_MERGE_BYTES = DiskReserve.MAX_BYTES / 4;
+    /// One merge then takes seconds. Nodes with small heaps usually share a disk, so they get a smaller share of it.
+    public static final long MAX_MERGE_BYTES = Math.min(1L << 30, MemoryPolicy.JVM.heapBytes() / 2);
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
 
@@ -123,7 +124,8 @@ public final class DiskMonitor {
     }
 
     private long getReserveBytes() {
-        return DiskReserve.computeBytes(space.capacityBytes());
+        // Room for four of the largest merges at once.
+        return Math.min(4 * MAX_MERGE_BYTES, DiskReserve.computeBytes(space.capacityBytes()));
     }
 
     public record Space(long usableBytes, long capacityBytes) {}
