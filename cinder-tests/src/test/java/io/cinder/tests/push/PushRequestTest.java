@@ -45,7 +45,7 @@ class PushRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"allow_unlabelled_loads,yes", "label_keep_max_second,0", "time_zone,UTC", "replication_num,1"})
+    @CsvSource({"allow_unlabelled_loads,yes", "label_keep_max_second,0", "time_zone,UTC", "replication_num,0"})
     void refusesInvalidOrUnsafePropertyChange(String key, String value) {
         assertThatThrownBy(() -> setProperty(key, value)).hasMessageContaining(key);
     }
