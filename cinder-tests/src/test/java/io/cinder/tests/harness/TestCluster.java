@@ -1,5 +1,6 @@
 package io.cinder.tests.harness;
 
+import com.google.common.base.Splitter;
 import io.cinder.client.CinderClient;
 import io.cinder.client.SqlResult;
 import io.cinder.tools.cluster.ClusterOptions;
@@ -10,8 +11,10 @@ import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +32,23 @@ import java.util.stream.Collectors;
 public final class TestCluster implements Closeable {
     /// Generous, because tests also run on busy machines with two processors.
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /// The first node writes it. Loading classes is otherwise a large part of the tests' CPU time.
+    private static final Path CLASS_ARCHIVE =
+            Path.of("target", "node-classes.jsa").toAbsolutePath();
+
+    static {
+        // Child processes inherit this class path. They need no test classes, and cannot archive with directories on
+        // it.
+        Path moduleDirectory = Path.of("").toAbsolutePath();
+        System.setProperty(
+                "java.class.path",
+                Splitter.on(File.pathSeparator)
+                        .omitEmptyStrings()
+                        .splitToStream(System.getProperty("java.class.path"))
+                        .filter(entry -> !Path.of(entry).startsWith(moduleDirectory))
+                        .collect(Collectors.joining(File.pathSeparator)));
+    }
 
     private final TemporaryCluster temporary;
     private final CinderClient client;
@@ -129,6 +149,8 @@ public final class TestCluster implements Closeable {
         options.nodeHeapMebibytes = 512;
         options.coordinatorHeapMebibytes = 256;
         options.jvmOptions.add(ClusterOptions.QUICK_COMPILER_FLAG);
+        options.jvmOptions.addAll(
+                List.of("-XX:SharedArchiveFile=" + CLASS_ARCHIVE, "-XX:+VerifySharedSpaces", "-Xlog:cds=off,aot=off"));
         options.nodeSettings.put("warm-up", "false");
         customizer.accept(options);
         return options;
