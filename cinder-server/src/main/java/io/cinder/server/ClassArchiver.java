@@ -18,8 +18,7 @@ import org.slf4j.LoggerFactory;
 /// Writes the class data sharing archive for the next start, which then needs about half of the CPU time.
 ///
 /// A launcher enables this with `-XX:SharedArchiveFile` and `-XX:DumpLoadedClassList`. The JVM starts without an
-/// archive
-/// that is missing, damaged or of other jars, and only then is it replaced.
+/// archive that is missing, damaged or of other jars, and only then is it replaced.
 final class ClassArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(ClassArchiver.class);
 

@@ -64,8 +64,7 @@ public record EarlierSnapshotReader(
     }
 
     /// Returns, for each key, the first partition that was recycled after `logIndex`, or else the current one. If that
-    /// was
-    /// created later, its versions at `logIndex` are 0.
+    /// was created later, its versions at `logIndex` are 0.
     private NavigableMap<Long, PartitionState> listPartitionsAt(TableState table, long logIndex) {
         NavigableMap<Long, PartitionState> partitions = new TreeMap<>();
         Stream<PartitionState> recycled = recycleBin.streamPartitionsRecycledAfter(table.getId(), logIndex);

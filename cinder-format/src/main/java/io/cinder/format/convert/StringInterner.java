@@ -107,8 +107,7 @@ public final class StringInterner {
     }
 
     /// Like [#internKey] for up to 64 keys from `firstIndex` on, in a loop without calls. Returns those of `marks`
-    /// whose
-    /// keys are not ASCII, exceed `maxLengthBytes` or may be NULL.
+    /// whose keys are not ASCII, exceed `maxLengthBytes` or may be NULL.
     long internKeys(
             long[] heads, long[] tails, int firstIndex, long marks, int maxLengthBytes, int[] codes, int codeOffset) {
         int entryCount = dictionary.getEntryCount();

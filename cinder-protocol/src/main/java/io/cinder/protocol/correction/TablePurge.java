@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Replicas copy merges and repairs from each other, so one that has erased its rows can receive them again. The purge
 /// therefore has erased them only when a pass has found no row on any node, and the next has released the old files and
-/// found
-/// none either. The coordinators then release the removals, and erase their conditions.
+/// found none either. The coordinators then release the removals, and erase their conditions.
 public final class TablePurge {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);

@@ -24,8 +24,7 @@ import java.util.stream.Stream;
 /// Adds steps to a plan, and moves as much of each as possible into the fragment that runs on the replicas.
 ///
 /// A fragment is one projection of a filtered scan, and then any joins, filters and projections, until an aggregate or
-/// a
-/// limit ends it. The step that completes these always lies above their [Gather], so nothing more is added to it.
+/// a limit ends it. The step that completes these always lies above their [Gather], so nothing more is added to it.
 public final class Pushdown {
     /// Above this, a top-N per replica uses much memory and removes few rows.
     private static final long MAX_TOP_ROW_COUNT = 100_000;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /// Bounds the memory of all HTTP and MySQL connections of a process. Thread-safe.
 ///
 /// When it is full, it closes connections that wait for their clients, so those cannot lock others out. They are
-/// grouped by
-/// state and size, and the group that holds most loses its oldest member. A flood thus mostly evicts itself.
+/// grouped by state and size, and the group that holds most loses its oldest member. A flood thus mostly evicts
+/// itself.
 public final class ConnectionBudget {
     /// The engine, and its buffers for one record in each direction.
     public static final int TLS_BYTES = 48 << 10;

@@ -92,8 +92,7 @@ final class MysqlHandshake {
     }
 
     /// With a stored verifier, every login takes the plugin's fast path, which needs neither TLS nor an RSA key. An
-    /// unknown
-    /// user gets the same exchange as a known one.
+    /// unknown user gets the same exchange as a known one.
     private static boolean supportsSha2(String userName, Authenticator authenticator) {
         return authenticator
                 .getAccount(userName)

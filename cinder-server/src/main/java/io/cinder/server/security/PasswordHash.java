@@ -24,8 +24,7 @@ import javax.crypto.spec.PBEKeySpec;
 /// `mysql_native_password` needs the verifier `SHA1(SHA1(password))`, and `caching_sha2_password` the same with
 /// SHA-256.
 /// Both are fast to search. They are therefore masked with an HMAC of the salt under the cluster secret, so that a
-/// stolen
-/// data directory exposes only the slow hash. Release 0.1.0 neither writes nor reads the last field.
+/// stolen data directory exposes only the slow hash. Release 0.1.0 neither writes nor reads the last field.
 public final class PasswordHash {
     /// The OWASP recommendation for PBKDF2-HMAC-SHA256.
     private static final int ITERATION_COUNT = 600_000;
@@ -103,8 +102,7 @@ public final class PasswordHash {
     }
 
     /// Checks a `mysql_native_password` response, which is `SHA1(password) XOR SHA1(challenge + verifier)`, or the
-    /// longer
-    /// one of `caching_sha2_password`, which is `SHA256(password) XOR SHA256(verifier + challenge)`.
+    /// longer one of `caching_sha2_password`, which is `SHA256(password) XOR SHA256(verifier + challenge)`.
     boolean matchesMysqlResponse(byte[] challenge, byte[] response, String clusterSecret) {
         if (hasSha2Verifier() && response.length == maskedSha2Verifier.length) {
             byte[] verifier = applyMask(maskedSha2Verifier, computeMask(clusterSecret, SHA2_MASK_PURPOSE, salt));

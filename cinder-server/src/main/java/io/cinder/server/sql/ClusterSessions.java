@@ -25,8 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 /// Lists and kills the sessions of all nodes, because a load balancer chooses the node of each connection. Create it on
-/// the
-/// event loop; then it is thread-safe, and its calls block.
+/// the event loop; then it is thread-safe, and its calls block.
 
 public final class ClusterSessions {
     /// A paused node delays a listing by this much.

@@ -67,8 +67,7 @@ final class StorageHints {
     }
 
     /// Parses an element of `ROLLUP`: `name (columns) [DUPLICATE KEY (columns)] [FROM name] [PROPERTIES (...)]`.
-    /// Returns
-    /// the name. In a DUPLICATE KEY table, a rollup is only a copy in another sort order.
+    /// Returns the name. In a DUPLICATE KEY table, a rollup is only a copy in another sort order.
     static String skipRollup(TokenCursor tokens) {
         String name = tokens.parseIdentifier();
         do {
