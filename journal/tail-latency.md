@@ -136,7 +136,7 @@ Does a restart meet its targets when the other nodes do not pay for its compilat
 limit in a reconnect burst whose gateways have their own cores? One machine can answer neither, and has no partitions or
 power loss. Six nodes are the fewest with two disjoint replica sets, as in the burst on shared cores.
 
-[The run](../docs/performance.md#separate-machines) used d8563ce plus the changes for large nodes, with heaps of 8 GB. Each round had a new table,
+The first run used d8563ce plus the changes for large nodes, with heaps of 8 GB. Each round had a new table,
 and its own first seconds set its limits. The capacity is that of 75 clients, and 60% of it kept the nodes 35 to 65% busy.
 
 - **The restart** is no longer the problem: 35 of 36 windows met their limit, and no request failed. The miss, by 2 ms, was in the
@@ -148,3 +148,40 @@ and its own first seconds set its limits. The capacity is that of 75 clients, an
   splits with a coordinator in the minority, a one-way split, and the power loss of all servers. After that last one, the nodes
   were ready in 15 s, which included a second election while the coordinators prefaulted their heaps.
 - Latency during the partition and the power loss is unmeasured, because the script named its table `partition`, a reserved word.
+
+### The second run
+
+It asked whether [pacing the backlog](burst-latency.md) also helps on separate machines, and what a partition and a power loss
+cost. It used baf3d10c with the same script and sizes, on other virtual machines, so differences in speed are not the code's alone.
+[The manual](../docs/performance.md#separate-machines) has each round.
+
+| Measure; the burst's controls are in parentheses | First run | Second run | Target |
+|---|---|---|---|
+| Pushes a second, at 60% of the capacity | 1,033 | 1,368 | |
+| Push p99 before; during a pause or kill, ms | 53 to 84; 54 to 78 | 42 to 51; 43 to 58 | 1.5x + 20 |
+| Query p99 before; during a pause or kill, ms | 57 to 92; 77 to 101 | 51 to 64; 66 to 83 | 1.5x + 20 |
+| A killed node is ready, s | 4.8, 2.9, 2.7 | 2.3, 2.9, 3.0 | 5 |
+| All nodes are ready after the power loss of all servers, s | 15 | 10 | |
+| Burst: MB/s | **265** (333) | 490 (387) | 85% |
+| Burst: drain time, s; retries | 23; 62 | 12; 3 | |
+| Burst: CPU beyond the control's | **26%** | **22%** | 10% |
+| Burst: parse time without a commit | | 1.1% | 10% |
+| Burst: live push p99, ms | **4,340** (448) | **3,003** (656) | 2x |
+| Burst: query p99, ms | **1,243** (258) | **952** (136) | 2x + 100 |
+| Burst: push p90 before; afterwards, ms | 67; 61 | 37; **88** | 1.5x + 20 |
+| Burst: the second user's share | **0.17** | **0.16** | 0.35 |
+
+- **A partition and a power loss of one node met the limit** in all their windows. Each had one round, with
+  `cinder verify` as additional load.
+- **Of all 48 windows, 45 met their limit,** and no request failed or had a wrong answer. The three misses are the pushes, queries and
+  selective queries of the first restart, and come from two seconds with a p99 of 200 to 250 ms. Those began before the node was ready,
+  and just after the leader had first marked a node dead. No machine was saturated, and later restarts had no such peak. We suspect
+  cold code on that path, but have no profile.
+- **Peaks also occurred after the judged windows,** 11 to 17 s after the node was back: a p99 of 315 ms for pushes and 345 for queries
+  after the first pause, 141 for queries after the partition, and 182 for pushes after the power loss. These would have missed the limit.
+  No collection of a server explains them, and their cause is unknown.
+- **The burst now meets its throughput target, but still misses those for latency and fairness,** by far more than on one machine. The
+  nodes were 20 to 65% busy in its first five seconds and never above 87%, and the control's pushes took 656 ms on nodes that were mostly
+  less than half busy. The second user's share is close to its seventh of the connections. All this fits a queue in the client machine's
+  tunnel, ahead of admission, but does not prove it. Live clients on a machine of their own would decide that.
+- **The history** had 7,540 commits and 8,118 reads under the same faults as before, and no violation. It had no Kafka load.
