@@ -80,7 +80,7 @@ bound on the rest, and a second, independent scan computes the candidates. [Perf
 |---|---|---|
 | Two scans (07cc9828) | 100 ms, against 298 for 0.1.0 | 22 and 26 ms, against 17 |
 | Fewer branches in string and join probes (d9de1dff) | 15% less CPU time in one thread; 100 to 98 ms on a machine that ran the other queries 3% to 19% slower | |
-| A second scan counts as 3 million rows, not 400,000, and all tasks' groups count | Not timed | Not timed |
+| A second scan counts as 3 million rows, not 400,000, and all tasks' groups count | Not timed by itself | Not timed by itself |
 
 **The first cost model was wrong.** It took a second scan for 2 ms, so the small store, with about 6,000 groups per node, got one too. But a
 plain sum over that store already takes 7.5 ms on 24 nodes. The last row should restore its single scan.
@@ -93,3 +93,16 @@ shared tablets, and a scan assigns tablets to nodes by their count, so its busie
 
 ClickHouse 26.7 ran as a library on the same generator's rows, with only the six columns of the queries and the sort key. After 35 s of merging it had
 32 parts, and one merge that was stopped, so a settled table may be faster for the small store.
+
+These were the runs before that last change, with 30 GB. The first (33da3e24) shared a machine with ClickHouse, and the second (a05deccb) one with 0.1.0.
+
+| Median ms | During loads: 0.1.0 | 0.2.0 | Settled: 0.1.0 | 0.2.0 | ClickHouse |
+|---|---|---|---|---|---|
+| Small store | 34 | **39, 43** | 17 | **22, 26** | 35 |
+| Largest store | 359 | 125, 123 | 298 | **100, 98** | 91 |
+| Totals by category | 69 | **80, 88** | 63 | **68, 71** | 150 |
+| Grand total | 26 | 25, **29** | 19 | **23, 24** | 99 |
+| Lookup by hash key | 19 | 15, 18 | 16 | 10, 12 | 89; 6 from its condition cache |
+
+Commit d47ad745 then assigned tablets by augmenting paths, so that no node reads twice its share. In the published pair, which has both changes,
+the settled gaps are 1 to 4 ms instead of 4 to 9, which one pair cannot tell from noise. The lookup, which asks every node, was slower than in 0.1.0 there.
