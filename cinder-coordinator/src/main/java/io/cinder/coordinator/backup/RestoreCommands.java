@@ -132,11 +132,15 @@ public record RestoreCommands(
         for (int index = 0; index < job.tableIds().size(); index++) {
             TableState table = catalog.getTable(job.tableIds().get(index));
             TableDefinition definition = table.getDescriptor().definition();
-            List<SnapshotManifest.Partition> missing = job.manifest().tables().get(index).partitions().stream()
-                    .skip(table.getPartitionCount())
-                    .limit(Math.ceilDiv(
-                            TARGET_TABLETS_PER_COMMAND, definition.schema().bucketCount()))
-                    .toList();
+            List<SnapshotManifest.Partition> sources =
+                    job.manifest().tables().get(index).partitions();
+            int endIndex = table.getPartitionCount();
+            for (int tabletCount = 0;
+                    endIndex < sources.size() && tabletCount < TARGET_TABLETS_PER_COMMAND;
+                    endIndex++) {
+                tabletCount += sources.get(endIndex).tabletCount();
+            }
+            List<SnapshotManifest.Partition> missing = sources.subList(table.getPartitionCount(), endIndex);
             if (!missing.isEmpty()) {
                 ToIntFunction<SnapshotManifest.Partition> countStripes = source ->
                         Math.ceilDiv(source.tabletCount(), definition.schema().bucketCount());

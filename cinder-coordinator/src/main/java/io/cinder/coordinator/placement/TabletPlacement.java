@@ -33,7 +33,7 @@ public record TabletPlacement(
     public record Outgoing(Holder holder, Transition since) {}
 
     public int getMajorityCount() {
-        return current.size() / 2 + 1;
+        return TabletDescriptor.computeMajorityCount(current.size());
     }
 
     /// Returns the current replicas, then the incoming and the outgoing ones.

@@ -10,6 +10,10 @@ import java.util.List;
 /// @param incomingNodeIds nodes that are catching up to replace a current replica
 public record TabletDescriptor(TabletId id, List<NodeId> replicaNodeIds, List<NodeId> incomingNodeIds) {
     public int getMajorityCount() {
-        return replicaNodeIds.size() / 2 + 1;
+        return computeMajorityCount(replicaNodeIds.size());
+    }
+
+    public static int computeMajorityCount(int replicaCount) {
+        return replicaCount / 2 + 1;
     }
 }

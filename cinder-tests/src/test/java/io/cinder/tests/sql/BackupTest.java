@@ -113,6 +113,23 @@ class BackupTest {
     }
 
     @Test
+    void restoresPartitionsWithDifferentBucketCounts() {
+        Stream.of(
+                        "CREATE TABLE days (id INT NOT NULL, sold_on DATE NOT NULL) PARTITION BY date_trunc('day', sold_on) DISTRIBUTED BY HASH(id) BUCKETS 5",
+                        "INSERT INTO days VALUES (1, '2027-01-01')",
+                        "ALTER TABLE days DISTRIBUTED BY HASH(id) BUCKETS 2",
+                        "INSERT INTO days VALUES (2, '2027-01-01'), (3, '2027-01-02')",
+                        "ALTER TABLE days DISTRIBUTED BY HASH(id) BUCKETS 3")
+                .forEach(sql -> cluster.getClient().executeStatement(database, sql));
+
+        runJob("BACKUP SNAPSHOT first TO " + database);
+        runJob("RESTORE SNAPSHOT first FROM " + database + " ON (days AS copy)");
+        executeSql("INSERT INTO copy VALUES (4, '2027-01-01'), (5, '2027-01-02'), (6, '2027-01-03')");
+
+        assertThat(readIds("copy")).containsExactly("1", "2", "3", "4", "5", "6");
+    }
+
+    @Test
     void refusesDamageToAnyFileAndDoesNotReuseIt() throws IOException {
         pushRow(cluster, database, 1);
         runJob("BACKUP SNAPSHOT first TO " + database);
