@@ -66,8 +66,8 @@ the first three records, and all 29 of the others.
 
 **One full disk empties the recycle bin.** Seed 4 first failed: a node was full for 5 s, and five tables expired on all
 replicas, two within 0.3 s of their drop. They had a few thousand rows at most, and the node lacked 620 MB. The manual documents
-this, so the rule now accepts it, but only during that fault and if `RECOVER` reports the loss. The policy is unchanged,
-although it gives up data that cannot be replaced for almost no space.
+this, so the rule now accepts it, but only during that fault and if `RECOVER` reports the loss. That policy gave up
+data that cannot be replaced for almost no space. Since baf3d10c, the bin stays if expiring it cannot restore the disk's reserve.
 
 **Seed 2 failed the rule against stalls twice.** One node answered no query for 19 s, starting 9 s before another was paused.
 Those were its first statements, and seeds 1 to 3 had `warm-up=false`; with the default it did not recur. Later, a query on each
@@ -82,6 +82,59 @@ One corrupted copy of seed 3 changed a corrected batch, and so missed its intend
 
 Not covered: upgrades, the MySQL protocol, S3, `FOR TIME AS OF`, overwrites of single partitions, whether purged bytes leave
 the disks, and overload. By the code, an old disk also discards the purged table's only replica if `replication_num` is 1.
+
+### All faults on 32 cores
+
+One run of 6735bb8c, with seed 1 and unchanged rules, had all 19 faults in 198 s on an idle machine. Most clients ran at three times their
+rate on 8 cores. It had no violation, and the checker rejected all 29 corrupted copies.
+
+| Committed batches | Answered reads | Kafka rows | Reverts and deletes | Purges | Restores | Replicas discarded from old disks | Most segments in a replica |
+|---|---|---|---|---|---|---|---|
+| 5,526 | 2,888 | 179,350 | 190 | 28 | 8 | 38 | 218 in one sample, while an empty node was rebuilt; otherwise at most 100 |
+
+| Fault | Slowest push, s | Slowest query, s |
+|---|---|---|
+| A node is paused, isolated or full, or loses files or a disk | 0.07 | 0.08 |
+| A node is killed, just after the restart from the power loss | 0.10 | 0.40 |
+| The leader is killed | 0.04 | 0.04 |
+| The leader is paused, isolated or full | 0.79 | 0.11 |
+
+**Nothing expired early.** No coordinator logged an early expiry, and all 37 `RECOVER` statements succeeded. One returned a partition that
+had been in the bin for the whole fault, but the record does not say whether it had a replica on the full node. The record also passes
+without the rule's exception for expiry, and with a stall limit of 1 s instead of 3 s.
+
+That fault fills the disk at once. By the code, a foreign file that leaves 5 to 15% of such a disk free, or grows through that range,
+still expires the entries with data on that node, however little space they free. No run has tested that.
+
+Observations that violate no rule:
+
+- Purges that finished took 3 to 19 s, and nine attempts reached their timeout of 25 s during faults. One of those errors said
+  `remainingWork={}`, although the manual says that it names what remains.
+- In the 10 s until the failed disk was declared failed, repairs logged about 2,000 warnings.
+
+### Review of the rules
+
+The reviewer wrote neither the checker nor Cinder. The rules for answers are sound: they compare each batch with a model, and order reads
+both by real time and by snapshot. The others are weaker than the promises. For each of these gaps, the checker accepted a corrupted copy of
+the last record:
+
+| Accepted corruption | Cause | In the real record |
+|---|---|---|
+| A partition expires while a disk has no free space | The exception for expiry predates baf3d10c. It tests neither whether the full node had a replica, nor whether expiry could help, and should be removed. | No expiry |
+| Pushes take 2.9 s after the leader is killed | The limit is 3 s, and the promise about a second. | At most 0.79 s |
+| A push that is in flight at that kill takes 7 s | Only probes that start during a fault count. | One of 2.3 s overlapped the node's kill, after the restart from the power loss; the other maximums are the same |
+| No purge of the main tables finishes | Only loads must make progress. | 4 of 10 attempts finished |
+| Top-group queries, and Kafka reads before the final ones, fail with HTTP 400 | Their errors are skipped. | None did |
+| A truncated upload answers `Success` | Only the absence of its rows is checked. | All 146 were abandoned without an answer |
+
+By reading:
+
+- Only 11 of the 19 faults have a window for stalls. Old and empty disks and the replaced leader have none.
+- Progress means that every batch loads, not that throughput stays near the capacity. The burst drained in under 5 s, including the restart.
+- Of the bounds, only exits, HTTP 500, non-retryable errors and segment counts are checked, not memory or queues.
+- A coordinator with an old or empty disk always has two intact peers, so an early vote would probably lose nothing. Likewise, no disk is lost
+  together with the power, so one synced copy of the rows might pass for a majority.
+- The random reader of lifecycle tables is never started. They are read once after each step and at the end, so few reads overlap a DDL statement.
 
 ## Results on release 0.1.0
 
