@@ -211,7 +211,10 @@ public final class StorageService {
                 heartbeats.sendHeartbeat(subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics());
             }
         };
-        maintenance.addJob(() -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes(), sendHeartbeat));
+        Runnable writeCheckpoint = () -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes(), sendHeartbeat);
+        maintenance.addJob(writeCheckpoint);
+        // The node's next move waits for this checkpoint.
+        repairs.setIdleListener(writeCheckpoint);
         maintenance.addJob(repairs::startDueRepairs);
         maintenance.addJob(compactor::startDueMerges);
         for (StorageDisk disk : segments.getDisks()) {

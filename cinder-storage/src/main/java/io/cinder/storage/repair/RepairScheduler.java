@@ -30,6 +30,7 @@ public final class RepairScheduler {
     private final Map<Replica, Repair> backgroundRepairs = new HashMap<>();
     private final Map<Replica, Repair> urgentRepairs = new HashMap<>();
     private final BandwidthLimiter limiter;
+    private Runnable idleListener = () -> {};
     private boolean stopped;
     private long repairedBytes;
 
@@ -47,6 +48,11 @@ public final class RepairScheduler {
         this.config = config;
         this.isOverSegmentLimit = isOverSegmentLimit;
         this.limiter = new BandwidthLimiter(scheduler, config.receiveBytesPerSecond());
+    }
+
+    /// @param idleListener runs when the last running background repair has copied its versions
+    public void setIdleListener(Runnable idleListener) {
+        this.idleListener = idleListener;
     }
 
     public long getRepairedBytes() {
@@ -129,7 +135,12 @@ public final class RepairScheduler {
         if (importedBytes > 0) {
             startRepair(replica, repair.lastVersion(), urgent);
         }
-        scheduler.execute(this::startQueuedRepairs);
+        scheduler.execute(() -> {
+            startQueuedRepairs();
+            if (!urgent && importedBytes > 0 && backgroundRepairs.isEmpty() && !stopped) {
+                idleListener.run();
+            }
+        });
     }
 
     private Map<Replica, Repair> getRunningRepairs(boolean urgent) {
