@@ -120,3 +120,6 @@ and was reverted. A move no longer waits for a periodic heartbeat, for the leade
 
 The other timing then showed that the 26% above was luck: the slow source sent 35%, because the ranking used only a source's last delay.
 With a moving average it sends 13%. The ideal is 25%, so that rebuild takes 1.16 times the ideal time instead of 1.4; the model assumes the ideal.
+
+Three of seeds 401 to 900 still did not converge: each had about 50 serial moves of 1.3 s. The checkpoint that ends a move now starts with the end of its
+repair, not with the next heartbeat. Seeds 1 to 1,200 then passed with unchanged limits, although any change of timing also changes a seed's history.
