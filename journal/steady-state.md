@@ -3,9 +3,9 @@
 ## Problem
 
 The figures of 0.1.0 came from 960 MB on 4 nodes, which needs one merge pass. The headline is now 30 GB on 24 nodes.
-[Performance](../docs/performance.md#steady-state) has the commands and every completed run.
+[Performance](../docs/performance.md#steady-state) has the commands and the final runs.
 
-## Runs
+## The first runs
 
 Release 0.1.0 (235bb6f) and 3cfd9b8 alternated, each on a new cluster, driven by the benchmark of 3cfd9b8. That commit was
 built without one unused import, which broke its Maven build; bdedcef removes it. Later commits have only the [shorter pair](#a-shorter-pair-with-1024-buckets).
@@ -69,3 +69,23 @@ between nodes per input MB. Considered and not built:
 | Copying, hashing and scanning the input in one pass through the L2 cache | 2% |
 | A replica on the loader | 2%, with [skew](shared-tablets.md#what-failed-or-was-dropped) |
 | Concatenating row groups instead of merging them | A third, but a query for one store would read a block of every 4 MB of input |
+
+## The final runs
+
+With a warm-up of 30 GB instead of 10, both releases gained, and the ratio with 32 buckets stayed at 1.7x. **The targets of 2.5x and 4x are missed.**
+The warm-ups themselves gave 39, 50 and 48 MB per CPU-second for 0.1.0, and 76, 87 and 87 for 4ad4b9a2. The first run of 0.1.0 waited 91 s for the host's CPUs, and the others 7 to 10.
+
+Late rows cost 12 to 29% more the first time than the second, probably for compiling their paths.
+
+| Settled query, ms | 0.1.0, 32 buckets | 4ad4b9a2 | 0.1.0, 1,024 buckets | 4ad4b9a2 |
+|---|---|---|---|---|
+| Small store | 31, 32, 31 | 43, 32, 38 | 39, 32, 33 | 37, 33, 32 |
+| Largest store | 355, 360, 355 | 114, 109, 114 | 1,452, 1,412, 1,393 | 108, 106, 102 |
+| Totals by category | 77, 76, 77 | 82, 77, 79 | 95, 91, 90 | 79, 75, 74 |
+| Grand total | 27, 26, 27 | 31, 29, 28 | 39, 36, 36 | 25, 26, 27 |
+| Lookup by hash key | 16, 15, 16 | 18, 15, 15 | 9, 9, 8 | 10, 11, 13 |
+
+## Three versions
+
+One machine loaded 5 GB into 24 new nodes of each version, with 32 buckets and heaps of 1,360 MB. The tag `baseline` (10adbe6) gave 10.0 MB per
+CPU-second and a push p99 of 2,965 ms, 235bb6f 18.8 and 705, and ad0e5f60 41.9 and 360. The baseline's next 15 GB gave 28.7, with 3.4 rewrites per row.
