@@ -84,3 +84,9 @@ One run each on three local nodes of a heavily loaded machine, so only the order
   full scan took 500 to 528 ms. Evaluating whole batches, and moving the rows between matches together, about halved that.
 - The first version kept the newest expired change among the history records, as the start of the history. Two tests that
   require an empty history in an idle cluster failed. It is now one record of the state, which also simplified expiry.
+
+## The cost for other tables
+
+Runs differ by more than the limit of 2%, so we counted profile samples instead. During 20 GB of pushes and the reference queries on 24 nodes, stacks with
+code for the version history, removals, purges, the recycle bin, the audit log or backups were 103 of 38,644 samples outside the query threads, and 3 of 25,435
+inside them. That omits indirect costs, such as RocksDB's work for the history records.

@@ -112,6 +112,9 @@ Observations that violate no rule:
   `remainingWork={}`, although the manual says that it names what remains.
 - In the 10 s until the failed disk was declared failed, repairs logged about 2,000 warnings.
 
+Seed 2 repeated all 19 faults after the last fix, at dcfe20e3, without a violation. It had 5,140 batches and 2,578 queries, and its slowest
+probe took 0.65 s. The checker rejected 29 of 29 corrupted histories.
+
 ### Review of the rules
 
 The reviewer wrote neither the checker nor Cinder. The rules for answers are sound: they compare each batch with a model, and order reads

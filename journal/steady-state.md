@@ -89,3 +89,9 @@ Late rows cost 12 to 29% more the first time than the second, probably for compi
 
 One machine loaded 5 GB into 24 new nodes of each version, with 32 buckets and heaps of 1,360 MB. The tag `baseline` (10adbe6) gave 10.0 MB per
 CPU-second and a push p99 of 2,965 ms, 235bb6f 18.8 and 705, and ad0e5f60 41.9 and 360. The baseline's next 15 GB gave 28.7, with 3.4 rewrites per row.
+
+## As much as the disk holds
+
+At dcfe20e3, 4 nodes on 8 vCPUs loaded 109 GB once, which took 53 of the 73 GiB that were free. They reached 648 MB/s and 127 MB per CPU-second, with a push p99 of
+236 ms and a maximum of 1,303. Compaction settled 5.5 s after the last push, as in short runs. No replica ended with more than 88 segments, so the run
+did not reach the second merge pass, which starts at 256 large ones. That pass is only [modelled](compaction.md#fewer-merges).
