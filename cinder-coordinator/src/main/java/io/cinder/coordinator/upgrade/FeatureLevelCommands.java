@@ -44,8 +44,12 @@ public final class FeatureLevelCommands {
             throw new CinderException(
                     ErrorCode.OUTCOME_UNKNOWN, "A node changed while the upgrade was being finalized");
         }
+        boolean isLeavingLevel1 = store.getFeatureLevel() == FeatureLevel.LEVEL_1;
         store.setFeatureLevel(command.featureLevel());
-        catalog.shareTablets();
+        if (isLeavingLevel1) {
+            // A second call would mark the partitions that already share tablets as unshared.
+            catalog.shareTablets();
+        }
         // Nodes learn the level with the catalog.
         catalog.advanceVersion();
     }

@@ -34,8 +34,11 @@ public final class FeatureLevel {
     /// Release 0.2.0.
     public static final int LEVEL_2 = 2;
 
+    /// Release 0.3.0.
+    public static final int LEVEL_3 = 3;
+
     /// The highest level of this release. A new cluster starts at it.
-    public static final int SUPPORTED = LEVEL_2;
+    public static final int SUPPORTED = LEVEL_3;
 
     private FeatureLevel() {}
 
