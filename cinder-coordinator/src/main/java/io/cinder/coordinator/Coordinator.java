@@ -54,7 +54,8 @@ public final class Coordinator {
     private final CoordinatorMetrics metrics;
     private final PollService polls;
     private final ProbeService probes;
-    private ClusterState state;
+    /// Null from a failed entry until the next reload, so that no reader sees a part of an entry.
+    private @Nullable ClusterState state;
     private @Nullable ReplicatedLog log;
     private @Nullable LeaderTerm leaderTerm;
 
@@ -73,7 +74,10 @@ public final class Coordinator {
         this.name = name;
         this.metrics = new CoordinatorMetrics(registry);
         this.state = loadState();
-        this.polls = new PollService(environment.scheduler(), () -> state.feed(), config.assignmentPageSize());
+        this.polls = new PollService(
+                environment.scheduler(),
+                () -> Optional.ofNullable(state).map(ClusterState::feed),
+                config.assignmentPageSize());
         this.probes = new ProbeService(environment.scheduler());
     }
 
@@ -87,7 +91,7 @@ public final class Coordinator {
         new RequestService(
                         rpc,
                         replicatedLog,
-                        () -> state.processor(),
+                        () -> getState().processor(),
                         () -> getLeaderTerm().getBatcher())
                 .start();
         rpc.registerHandler(ProbeLeader.class, _ -> probes.answerProbe(replicatedLog));
@@ -143,6 +147,13 @@ public final class Coordinator {
                 name, nodes, term.computeAvailability(nodes), metrics.readCommitTotals(term.getStartLogTimeMillis()));
     }
 
+    private ClusterState getState() {
+        if (state == null) {
+            throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' is rebuilding its state".formatted(name));
+        }
+        return state;
+    }
+
     private LeaderTerm getLeaderTerm() {
         if (leaderTerm == null) {
             throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' is not the leader".formatted(name));
@@ -151,26 +162,35 @@ public final class Coordinator {
     }
 
     private void updateMetrics() {
-        metrics.updateGauges(state, leaderTerm == null ? List.of() : leaderTerm.describeNodes());
+        if (state != null) {
+            metrics.updateGauges(state, leaderTerm == null ? List.of() : leaderTerm.describeNodes());
+        }
         environment.scheduler().schedule(METRICS_INTERVAL, this::updateMetrics);
     }
 
     private final class LogListener implements StateMachine {
         @Override
         public Object applyEntry(long logIndex, byte[] entry) {
-            Object result = state.processor().applyEntry(logIndex, entry);
-            polls.onEntryApplied();
-            return result;
+            try {
+                Object result = getState().processor().applyEntry(logIndex, entry);
+                polls.onEntryApplied();
+                return result;
+            } catch (RuntimeException | Error failure) {
+                // The term's tasks and services have their own references to the state.
+                onLeadershipChange(false);
+                state = null;
+                throw failure;
+            }
         }
 
         @Override
         public void startEpoch(long logIndex) {
-            state.processor().applyOfflineCommands(logIndex, List.of(new EpochRecovery.StartEpoch()));
+            getState().processor().applyOfflineCommands(logIndex, List.of(new EpochRecovery.StartEpoch()));
         }
 
         @Override
         public Optional<ClusterIdentity> findClusterIdentity() {
-            return state.processor().getStore().findClusterIdentity();
+            return getState().processor().getStore().findClusterIdentity();
         }
 
         @Override
@@ -187,7 +207,12 @@ public final class Coordinator {
             }
             if (leader) {
                 leaderTerm = new LeaderTerm(
-                        environment, rpc, config, requireNonNull(log, "start was not called"), state, isolationMonitor);
+                        environment,
+                        rpc,
+                        config,
+                        requireNonNull(log, "start was not called"),
+                        getState(),
+                        isolationMonitor);
                 leaderTerm.startTasks();
             }
             probes.onLeadershipChange(leader);

@@ -8,16 +8,19 @@ import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +56,7 @@ final class ScriptedGroup {
 
     final List<Member> members = new ArrayList<>();
 
+    private final Set<Member> failedMembers = new HashSet<>();
     private int leaderIndex;
     private long lastIndex;
 
@@ -110,12 +114,19 @@ final class ScriptedGroup {
         electLeader(memberIndex);
     }
 
-    /// A failure would end every coordinator process. It must fail the test, also if only a leader task awaits the
-    /// entry.
-    private static Object applyEntry(Member member, long logIndex, byte[] entry) {
+    /// A member whose store fails applies no further entry. Any other failure would end every coordinator process. It
+    /// must fail the test, also if only a leader task awaits the entry.
+    private Object applyEntry(Member member, long logIndex, byte[] entry) {
+        if (failedMembers.contains(member)) {
+            return Empty.INSTANCE;
+        }
         try {
             return member.stateMachine().applyEntry(logIndex, entry);
         } catch (RuntimeException failure) {
+            if (failure.getCause() instanceof CinderException cause && KeyValueStore.isStoreFailure(cause)) {
+                failedMembers.add(member);
+                return Empty.INSTANCE;
+            }
             member.process().getEnvironment().scheduler().execute(() -> {
                 throw failure;
             });

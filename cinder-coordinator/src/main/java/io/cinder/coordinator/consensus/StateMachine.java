@@ -8,7 +8,8 @@ import java.util.Optional;
 /// The whole state, with its applied index, is in a [io.cinder.coordinator.store.KeyValueStore], so a log snapshot is a
 /// checkpoint of that store.
 public interface StateMachine {
-    /// Applies a committed entry whose `logIndex` exceeds all earlier ones. An exception stops the process.
+    /// Applies a committed entry whose `logIndex` exceeds all earlier ones. After an exception, nothing
+    /// may read the state until [#reloadState]; unless the store has failed, the process stops.
     Object applyEntry(long logIndex, byte[] entry);
 
     /// Returns the identity that the first entry created.

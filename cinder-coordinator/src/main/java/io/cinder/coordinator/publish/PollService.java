@@ -26,21 +26,21 @@ public final class PollService {
             PollPublishes request, CompletableFuture<PollPublishes.Response> response, Cancellable timer) {}
 
     private final Scheduler scheduler;
-    private final Supplier<PublishFeed> feed;
+    private final Supplier<Optional<PublishFeed>> feed;
     private final int pageSize;
     private final ListMultimap<NodeId, WaitingPoll> waitingPolls = ArrayListMultimap.create();
     private boolean notificationScheduled;
 
-    /// @param feed returns the feed of the current generation of the state
+    /// @param feed returns the feed of the current generation of the state, or nothing after a failed entry
     /// @param pageSize a response ends with the log entry that reaches this count of tablets
-    public PollService(Scheduler scheduler, Supplier<PublishFeed> feed, int pageSize) {
+    public PollService(Scheduler scheduler, Supplier<Optional<PublishFeed>> feed, int pageSize) {
         this.scheduler = scheduler;
         this.feed = feed;
         this.pageSize = pageSize;
     }
 
     public CompletableFuture<PollPublishes.Response> pollEvents(PollPublishes request) {
-        int epoch = feed.get().getEpoch();
+        int epoch = getFeed().getEpoch();
         if (request.epoch() != epoch) {
             throw new CinderException(
                     request.epoch() < epoch ? ErrorCode.STALE_INCARNATION : ErrorCode.NOT_LEADER,
@@ -54,7 +54,7 @@ public final class PollService {
         }
         var response = new CompletableFuture<PollPublishes.Response>();
         Cancellable timer = scheduler.schedule(Comparators.min(request.maxWait(), MAX_WAIT), () -> {
-            response.complete(readEvents(request));
+            answerPoll(request, response);
             waitingPolls.get(request.nodeId()).removeIf(poll -> poll.response().isDone());
         });
         waitingPolls.put(request.nodeId(), new WaitingPoll(request, response, timer));
@@ -67,7 +67,7 @@ public final class PollService {
             notificationScheduled = true;
             scheduler.execute(() -> {
                 notificationScheduled = false;
-                feed.get().notifyAndEvict(this::answerPolls);
+                feed.get().ifPresent(current -> current.notifyAndEvict(this::answerPolls));
             });
         }
     }
@@ -75,13 +75,27 @@ public final class PollService {
     private void answerPolls(NodeId nodeId) {
         for (WaitingPoll poll : waitingPolls.removeAll(nodeId)) {
             poll.timer().cancel();
-            poll.response().complete(readEvents(poll.request()));
+            answerPoll(poll.request(), poll.response());
         }
     }
 
+    private void answerPoll(PollPublishes request, CompletableFuture<PollPublishes.Response> response) {
+        try {
+            response.complete(readEvents(request));
+        } catch (CinderException failure) {
+            response.completeExceptionally(failure);
+        }
+    }
+
+    private PublishFeed getFeed() {
+        return feed.get()
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.NOT_LEADER, "This coordinator has no publish feed until it has rebuilt its state"));
+    }
+
     private PollPublishes.Response readEvents(PollPublishes request) {
-        Optional<List<PublishFeed.Item>> items = feed.get().findItemsAfter(request.nodeId(), request.afterIndex());
-        if (items.isEmpty() || request.epoch() != feed.get().getEpoch()) {
+        Optional<List<PublishFeed.Item>> items = getFeed().findItemsAfter(request.nodeId(), request.afterIndex());
+        if (items.isEmpty() || request.epoch() != getFeed().getEpoch()) {
             return new PollPublishes.Truncated();
         }
         var events = new ArrayList<PublishEvent>();
@@ -96,7 +110,6 @@ public final class PollService {
             lastEventIndex = item.stamp().logIndex();
         }
         // A follower can be behind the node's cursor, which must not move backwards.
-        return new PollPublishes.Events(
-                Math.max(request.afterIndex(), feed.get().getLastIndex()), events);
+        return new PollPublishes.Events(Math.max(request.afterIndex(), getFeed().getLastIndex()), events);
     }
 }

@@ -8,6 +8,7 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 
 /// Applies the decision of an [UpgradeFinalizer]. Confined to the event loop.
