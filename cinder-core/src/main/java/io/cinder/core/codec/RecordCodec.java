@@ -29,6 +29,9 @@ import java.util.List;
 /// missing one null if it is `@Nullable`, and otherwise zero, false or the empty value. Enums and interfaces have no
 /// empty value, so an added component of such a type must be `@Nullable`.
 public final class RecordCodec<T> {
+    /// The highest number of nested records. Keeps malformed input for a recursive type from overflowing the stack.
+    public static final int MAX_DEPTH = 500;
+
     private final Class<T> type;
     private final ValueCodec codec;
 
@@ -70,7 +73,12 @@ public final class RecordCodec<T> {
     ///
     /// @throws CinderException with `CORRUPT_DATA` if the bytes are not one encoded value
     public T decode(ByteBuffer bytes) {
-        var reader = new ValueReader(bytes);
+        return decode(bytes, MAX_DEPTH);
+    }
+
+    /// Like [#decode(ByteBuffer)], with another limit than [#MAX_DEPTH].
+    public T decode(ByteBuffer bytes, int maxDepth) {
+        var reader = new ValueReader(bytes, maxDepth);
         try {
             T value = type.cast(requireNonNull(codec.readValue(reader)));
             checkArgument(!reader.hasRemaining(), "bytes follow the value");

@@ -8,18 +8,17 @@ import java.util.Arrays;
 
 /// The input of one decoding. It checks each length against the remaining bytes before anything is allocated.
 public final class ValueReader {
-    /// Keeps malformed input for a recursive type from overflowing the stack.
-    private static final int MAX_DEPTH = 500;
-
     /// Zero bytes decode to the default of every type that has one. A UUID needs the most.
     private static final int MAX_DEFAULT_VALUE_BYTES = 16;
 
     private final byte[] bytes;
+    private final int maxDepth;
     private int position;
     private int limit;
     private int depth;
 
-    ValueReader(ByteBuffer input) {
+    ValueReader(ByteBuffer input, int maxDepth) {
+        this.maxDepth = maxDepth;
         if (input.hasArray()) {
             bytes = input.array();
             position = input.arrayOffset() + input.position();
@@ -36,7 +35,7 @@ public final class ValueReader {
 
     /// Returns this reader or, if the record has no further component, one that yields a default value.
     public ValueReader selectComponentSource() {
-        return hasRemaining() ? this : new ValueReader(ByteBuffer.allocate(MAX_DEFAULT_VALUE_BYTES));
+        return hasRemaining() ? this : new ValueReader(ByteBuffer.allocate(MAX_DEFAULT_VALUE_BYTES), maxDepth);
     }
 
     long readUnsigned() {
@@ -93,7 +92,7 @@ public final class ValueReader {
     /// Limits reading to a length-prefixed region, and returns the argument for [#endRegion].
     int beginRegion() {
         depth++;
-        checkArgument(depth <= MAX_DEPTH, "nesting exceeds maxDepth=%s", MAX_DEPTH);
+        checkArgument(depth <= maxDepth, "nesting exceeds maxDepth=%s", maxDepth);
         int lengthBytes = readCount();
         int outerLimit = limit;
         limit = position + lengthBytes;

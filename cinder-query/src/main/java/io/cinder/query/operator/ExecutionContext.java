@@ -6,6 +6,7 @@ import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 
 /// The limits and the profile of an operator. One thread at a time.
 ///
@@ -42,12 +43,23 @@ public record ExecutionContext(
                 .mapToLong(expression -> MemoryAccount.getVectorBytes(expression.type(), 1))
                 .sum();
         return expressions.stream()
-                .map(expression -> compileExpression(expression, resultRowBytes, vectorMemory))
+                .map(expression -> compileExpression(expression, resultRowBytes, vectorMemory, memory::addBytes))
                 .toList();
     }
 
-    private Evaluator compileExpression(Expression expression, long resultRowBytes, MemoryAccount vectorMemory) {
-        Evaluator evaluator = Evaluator.compileExpression(expression, memory::addBytes);
+    /// Returns the evaluator of a BOOLEAN expression, for a caller that shares memory between evaluators.
+    ///
+    /// @param vectorMemory grows to the size of the vectors of one call
+    /// @param reserveStringBytes gets each increase of the peak size of the computed strings
+    public static Evaluator compileCondition(
+            Expression condition, MemoryAccount vectorMemory, LongConsumer reserveStringBytes) {
+        return compileExpression(
+                condition, MemoryAccount.getVectorBytes(DataType.BOOLEAN, 1), vectorMemory, reserveStringBytes);
+    }
+
+    private static Evaluator compileExpression(
+            Expression expression, long resultRowBytes, MemoryAccount vectorMemory, LongConsumer reserveStringBytes) {
+        Evaluator evaluator = Evaluator.compileExpression(expression, reserveStringBytes);
         if (expression instanceof Expression.Reference) {
             return evaluator;
         }

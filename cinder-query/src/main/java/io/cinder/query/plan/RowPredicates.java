@@ -1,9 +1,12 @@
 package io.cinder.query.plan;
 
 import io.cinder.core.codec.RecordCodec;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.sql.expression.Expression;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /// Converts between conditions and the form in which coordinators store them.
@@ -14,6 +17,13 @@ public final class RowPredicates {
 
     /// @param condition a BOOLEAN expression over `tableColumns`
     public static RowPredicate encodeCondition(Expression condition, List<Column> tableColumns) {
+        int depth = condition.computeDepth();
+        if (depth > RecordCodec.MAX_DEPTH) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The condition is nested too deeply: depth=%d exceeds maxDepth=%d"
+                            .formatted(depth, RecordCodec.MAX_DEPTH));
+        }
         List<Integer> usedIndexes =
                 condition.streamColumnIndexes().distinct().boxed().toList();
         Expression renumbered = condition.replaceReferences(
@@ -23,6 +33,7 @@ public final class RowPredicates {
 
     /// Returns an expression over the columns of `predicate`.
     public static Expression decodeCondition(RowPredicate predicate) {
-        return CODEC.decode(predicate.expression());
+        // Release 0.2.0 stored conditions of any depth that its planner accepted.
+        return CODEC.decode(ByteBuffer.wrap(predicate.expression()), Integer.MAX_VALUE);
     }
 }

@@ -2,12 +2,8 @@ package io.cinder.query.scan;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
-import com.google.common.primitives.Ints;
-import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCategory;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.RowPredicate;
@@ -16,9 +12,6 @@ import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
-import io.cinder.query.plan.RowPredicates;
-import io.cinder.sql.expression.Evaluator;
-import io.cinder.sql.expression.Vectors;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentVersion;
 import java.util.ArrayList;
@@ -46,7 +39,8 @@ final class RemovalFilter {
 
     private final List<RowRemoval> removals;
     private final ExecutionContext context;
-    private final IdentityHashMap<RowPredicate, Evaluator> evaluators = new IdentityHashMap<>();
+    private final DeleteCondition.SharedMemory conditionMemory;
+    private final IdentityHashMap<RowPredicate, DeleteCondition> conditions = new IdentityHashMap<>();
     private final Map<Column, ColumnVector> vectors = new HashMap<>();
     private final Set<Column> decodedColumns = new HashSet<>();
     private final List<Scope> scopes = new ArrayList<>();
@@ -55,6 +49,8 @@ final class RemovalFilter {
     RemovalFilter(List<RowRemoval> removals, ExecutionContext context) {
         this.removals = removals;
         this.context = context;
+        conditionMemory = new DeleteCondition.SharedMemory(
+                context.memory().openChild(), context.memory().openChild());
     }
 
     /// Returns the columns of all predicates.
@@ -91,17 +87,21 @@ final class RemovalFilter {
         int remainingCount = rowCount;
         for (Scope scope : scopes) {
             if (remainingCount > 0) {
-                RowPredicate predicate = scope.predicate();
-                int[] removedRows = predicate == null
-                        ? Arrays.copyOf(rows, remainingCount)
-                        : selectMatches(predicate, readColumn, rows, remainingCount);
+                int[] removedRows = Arrays.copyOf(rows, remainingCount);
                 BitSet offsets = scope.versionOffsets();
-                if (offsets != null && removedRows.length > 0) {
+                if (offsets != null) {
                     long[] versions = ((LongVector) readColumn.apply(Segment.VERSION_COLUMN)).getValues();
                     long minVersion = segment.getMinVersion();
                     removedRows = Arrays.stream(removedRows)
                             .filter(row -> offsets.get((int) (versions[row] - minVersion)))
                             .toArray();
+                }
+                RowPredicate predicate = scope.predicate();
+                if (predicate != null && removedRows.length > 0) {
+                    removedRows = conditions
+                            .computeIfAbsent(predicate, _ -> new DeleteCondition(predicate, context, conditionMemory))
+                            .selectMatches(
+                                    predicate.columns().stream().map(readColumn).toList(), removedRows);
                 }
                 remainingCount = subtractRows(rows, remainingCount, removedRows);
             }
@@ -135,43 +135,6 @@ final class RemovalFilter {
     private ColumnVector createVector(Column column) {
         context.memory().addBytes(MemoryAccount.getVectorBytes(column.type(), Operator.BATCH_ROW_COUNT));
         return ColumnVector.create(column.type(), 0);
-    }
-
-    /// The result may include rows that are not among `rows`, because evaluating them costs less than a gather.
-    private int[] selectMatches(
-            RowPredicate predicate, Function<Column, ColumnVector> readColumn, int[] rows, int rowCount) {
-        Evaluator condition = evaluators.computeIfAbsent(
-                predicate,
-                _ -> context.compileExpressions(List.of(RowPredicates.decodeCondition(predicate)))
-                        .getFirst());
-        List<ColumnVector> columns =
-                predicate.columns().stream().map(readColumn).toList();
-        try {
-            return condition.selectRows(new ColumnBatch(columns, rows[rowCount - 1] + 1));
-        } catch (CinderException _) {
-            return selectAmongRows(condition, columns, Arrays.copyOf(rows, rowCount));
-        }
-    }
-
-    /// A load can commit between the check of a `DELETE` and its commit. If the condition fails for one of its rows,
-    /// as with an overflow, the row stays: otherwise no later query of the table could succeed.
-    private int[] selectAmongRows(Evaluator condition, List<ColumnVector> columns, int[] rows) {
-        context.checkActive();
-        var batch = new ColumnBatch(columns, rows[rows.length - 1] + 1);
-        try {
-            int[] matches = condition.selectRows(Vectors.gatherRows(batch, rows));
-            return Arrays.stream(matches).map(index -> rows[index]).toArray();
-        } catch (CinderException failure) {
-            if (failure.getCode().getCategory() != ErrorCategory.INVALID_REQUEST) {
-                throw failure;
-            }
-            int middle = rows.length / 2;
-            return middle == 0
-                    ? new int[0]
-                    : Ints.concat(
-                            selectAmongRows(condition, columns, Arrays.copyOf(rows, middle)),
-                            selectAmongRows(condition, columns, Arrays.copyOfRange(rows, middle, rows.length)));
-        }
     }
 
     /// Both arrays ascend. The rows between two removed ones move together, because most deletes match few rows.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
@@ -12,11 +13,13 @@ import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.RowPredicates;
+import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.planner.ExpressionParser;
 import io.cinder.storage.segment.BatchEncoder;
@@ -37,10 +40,13 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest {
     private static final int ROW_COUNT = 70_000;
@@ -98,9 +104,78 @@ class ErasureTest {
                 .containsExactly(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id = 0 AND REGEXP_REPLACE(email, '[^0-9]', '') = '7'",
+                "REGEXP_REPLACE(email, '[^0-9]', '') = '7'",
+                "LPAD(email, 1 + id * 100000000, '0') = '7'",
+                "CAST(email AS INT) = 7 AND id + 1 + 1 = 2"
+            })
+    void keepsRowsThatExceedValueLimits(String condition) {
+        Segment segment = createLoad(1, 10, 3, id -> id == 0 ? "7" : "no phone, ".repeat(6000));
+
+        assertThat(findRemovedRows(segment, createDelete(10, condition)).get(0).stream())
+                .containsExactly(0);
+    }
+
+    @Test
+    void sharesMemoryBetweenDeletes() {
+        List<RowRemoval> deletes = IntStream.range(0, 100)
+                .mapToObj(id -> createDelete(10, "LOWER(TRIM(email)) = '1@%d'".formatted(id)))
+                .toList();
+
+        assertThat(findRemovedRows(createLoad(1, 10, 5000), deletes, 4 << 20)
+                        .get(0)
+                        .cardinality())
+                .isEqualTo(100);
+    }
+
+    @Test
+    void splitsBatchWhoseStringsExceedMemory() {
+        Segment segment = createLoad(1, 10, 1000, id -> "x".repeat(20_000) + id % 2);
+        List<RowRemoval> deletes = List.of(createDelete(10, "RIGHT(UPPER(email), 2) = 'X1'"));
+
+        assertThat(findRemovedRows(segment, deletes, 4 << 20).values().stream()
+                        .mapToInt(BitSet::cardinality)
+                        .sum())
+                .isEqualTo(500);
+    }
+
+    @Test
+    void failsInsteadOfKeepingRowWhenMemoryIsRefused() {
+        Segment segment = createLoad(1, 10, 1, _ -> "x".repeat(500_000));
+        List<RowRemoval> deletes = List.of(createDelete(10, "UPPER(email) <> ''"));
+
+        assertThatThrownBy(() -> findRemovedRows(segment, deletes, 1 << 20))
+                .hasMessageContaining("maxQueryMemoryBytes");
+    }
+
+    @Test
+    void refusesDeepConditionButReadsStoredOne() {
+        Expression condition =
+                new Expression.Call("is null", List.of(new Expression.Reference(0, DataType.BIGINT)), DataType.BOOLEAN);
+        Expression nested = condition;
+        for (int depth = 0; depth < 505; depth++) {
+            nested = new Expression.Call("not", List.of(nested), DataType.BOOLEAN);
+        }
+        Expression deep = new Expression.Call("and", List.of(nested, condition), DataType.BOOLEAN);
+        var stored = new RowPredicate(
+                SCHEMA.columns(), RecordCodec.of(Expression.class).encode(deep));
+        var removal = new RowRemoval(TransactionSet.of(List.of(new TransactionId(10))), stored);
+
+        assertThat(findRemovedRows(createLoad(1, 10, 5), removal)).isEmpty();
+        assertThatThrownBy(() -> RowPredicates.encodeCondition(deep, SCHEMA.columns()))
+                .hasMessageContaining("nested too deeply");
+    }
+
     private static Segment createLoad(long version, long transactionId, int rowCount) {
+        return createLoad(version, transactionId, rowCount, id -> version + "@" + id);
+    }
+
+    private static Segment createLoad(long version, long transactionId, int rowCount, LongFunction<String> getEmail) {
         ColumnBatch batch = ColumnBatch.create(SCHEMA.getColumnTypes(), rowCount);
-        LongStream.range(0, rowCount).forEach(id -> batch.addRow(List.of(id, version + "@" + id)));
+        LongStream.range(0, rowCount).forEach(id -> batch.addRow(List.of(id, getEmail.apply(id))));
         ByteBuffer bytes =
                 new BatchEncoder().encodeBatch(SCHEMA, batch).getFirst().bytes();
         return Segment.open(SegmentSource.of(bytes)).bindVersion(version, new TransactionId(transactionId));
@@ -115,10 +190,14 @@ class ErasureTest {
     }
 
     private static Map<Integer, BitSet> findRemovedRows(Segment segment, RowRemoval removal) {
+        return findRemovedRows(segment, List.of(removal), 16 << 20);
+    }
+
+    private static Map<Integer, BitSet> findRemovedRows(
+            Segment segment, List<RowRemoval> removals, long maxQueryBytes) {
         MemoryPool pool =
                 new Simulation(1).addProcess("node").getEnvironment().memory().getPool(MemoryShare.QUERY);
-        return new RemovedRowScanner(new QueryMemoryPool(pool, pool.getLimitBytes()))
-                .findRemovedRows(segment, List.of(removal));
+        return new RemovedRowScanner(new QueryMemoryPool(pool, maxQueryBytes)).findRemovedRows(segment, removals);
     }
 
     private static Segment eraseRows(Segment segment, RowRemoval removal) throws IOException {

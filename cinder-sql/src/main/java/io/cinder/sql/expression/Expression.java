@@ -99,6 +99,17 @@ public sealed interface Expression {
         };
     }
 
+    /// Returns the highest number of nested expressions, which is 1 for a reference or a constant.
+    default int computeDepth() {
+        int argumentDepth = 0;
+        if (this instanceof Call call) {
+            for (Expression argument : call.arguments()) {
+                argumentDepth = Math.max(argumentDepth, argument.computeDepth());
+            }
+        }
+        return 1 + argumentDepth;
+    }
+
     /// Returns conditions that are all true exactly if this one is.
     default List<Expression> splitConjuncts() {
         if (this instanceof Call call && call.function().equals("and")) {

@@ -42,8 +42,7 @@ final class RegexpMatcher implements ScalarFunction.Body {
         while (offset <= text.length() && matcher.find(offset)) {
             searchedLength += text.length() - offset;
             if (searchedLength > MAX_SEARCHED_LENGTH) {
-                throw new CinderException(
-                        ErrorCode.LIMIT_EXCEEDED,
+                throw new ValueLimitException(
                         "REGEXP_REPLACE has too many matches in a text of length=" + text.length());
             }
             // As in RE2, an empty match directly after another match does not count.
@@ -115,8 +114,7 @@ final class RegexpMatcher implements ScalarFunction.Body {
             }
         }
         if (length * copyCount > MAX_EXPANDED_LENGTH) {
-            throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED,
+            throw new ValueLimitException(
                     "REGEXP pattern='%.200s' exceeds maxExpandedLength=%d".formatted(expression, MAX_EXPANDED_LENGTH));
         }
     }

@@ -8,8 +8,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Utf8;
 import com.google.common.math.LongMath;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import java.util.List;
 import java.util.Locale;
@@ -197,10 +195,8 @@ final class StringFunctions {
 
     static void checkLength(long length) {
         if (length > DataType.MAX_STRING_BYTES) {
-            throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "A string result has length=%d, which exceeds maxLength=%d"
-                            .formatted(length, DataType.MAX_STRING_BYTES));
+            throw new ValueLimitException("A string result has length=%d, which exceeds maxLength=%d"
+                    .formatted(length, DataType.MAX_STRING_BYTES));
         }
     }
 }
