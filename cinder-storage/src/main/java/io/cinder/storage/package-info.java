@@ -3,7 +3,7 @@
 /// A prepare appends a load's segments to the log of each tablet's disk, as a *pending part* without a version. A
 /// publish binds the part to its version, in memory. A published version that a replica lacks is a *gap*; a read of it
 /// asks for the publish, then for a repair, and fails with `VERSION_NOT_AVAILABLE` at its timeout. A periodic
-/// checkpoint records the location of every live segment, after which unreferenced files are released.
+/// checkpoint records the location and fingerprint of every live segment, after which unreferenced files are released.
 ///
 /// One operation adds rows to a replica: installing a rowset. It replaces the rowsets whose versions it covers, and is
 /// hidden for the versions of any other. That is idempotent and safe in any order, so publish, a late prepare, repair,

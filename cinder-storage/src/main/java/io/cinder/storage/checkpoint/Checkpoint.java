@@ -38,13 +38,18 @@ record Checkpoint(
         return new MirroredFile<>(disk, "checkpoint", CODEC);
     }
 
-    record SegmentEntry(long fileNumber, long fileOffset, long sizeBytes) {
+    /// @param fingerprint 0 for a segment that a release before 0.3.0 has recorded
+    record SegmentEntry(long fileNumber, long fileOffset, long sizeBytes, long fingerprint) {
         static SegmentEntry of(StoredSegment segment) {
-            return new SegmentEntry(segment.getFile().getNumber(), segment.getFileOffset(), segment.getSizeBytes());
+            return new SegmentEntry(
+                    segment.getFile().getNumber(),
+                    segment.getFileOffset(),
+                    segment.getSizeBytes(),
+                    segment.getFingerprint());
         }
 
         Optional<StoredSegment> findSegment(FileTable files) {
-            return files.findSegment(fileNumber, fileOffset, sizeBytes);
+            return files.findSegment(fileNumber, fileOffset, sizeBytes, fingerprint);
         }
     }
 

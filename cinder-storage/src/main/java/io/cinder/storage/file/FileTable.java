@@ -37,10 +37,10 @@ public final class FileTable {
     }
 
     /// Returns a segment, unless its file is missing or too short.
-    public Optional<StoredSegment> findSegment(long fileNumber, long fileOffset, long sizeBytes) {
+    public Optional<StoredSegment> findSegment(long fileNumber, long fileOffset, long sizeBytes, long fingerprint) {
         return Optional.ofNullable(files.get(fileNumber))
                 .filter(file -> fileOffset + sizeBytes <= file.getSizeBytes())
-                .map(file -> new StoredSegment(file, fileOffset, sizeBytes));
+                .map(file -> StoredSegment.ofCheckpointEntry(file, fileOffset, sizeBytes, fingerprint));
     }
 
     /// Returns the files that may need a sync, reclamation or deletion, by ascending number.

@@ -1,6 +1,7 @@
 package io.cinder.storage.file;
 
 import io.cinder.storage.segment.SegmentOutput;
+import io.cinder.storage.segment.SegmentSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
             dedicatedFile = null;
             file.appendUncached(buffer.flip());
             buffer.clear();
-            return new StoredSegment(file, 0, file.getSizeBytes());
+            return StoredSegment.ofContents(file, 0, new StoredSegment(file, 0, file.getSizeBytes()));
         }
         StoredSegment segment = appendToSharedFile(buffer.flip());
         buffer.clear();
@@ -93,8 +94,9 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     }
 
     private StoredSegment appendToSharedFile(ByteBuffer bytes) throws IOException {
-        StoredSegment segment = sharedFileAppender.allocateSegment(bytes.remaining(), lease);
-        segment.getFile().writeRange(segment.getFileOffset(), bytes);
-        return segment;
+        StoredSegment range = sharedFileAppender.allocateSegment(bytes.remaining(), lease);
+        SegmentSource contents = SegmentSource.of(bytes);
+        range.getFile().writeRange(range.getFileOffset(), bytes);
+        return StoredSegment.ofContents(range.getFile(), range.getFileOffset(), contents);
     }
 }

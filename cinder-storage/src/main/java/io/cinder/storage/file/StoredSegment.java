@@ -3,26 +3,61 @@ package io.cinder.storage.file;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentFingerprint;
 import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The range of a data file that holds one segment. Thread-safe.
+///
+/// A location does not identify a segment, because log files are recycled and file numbers restart in an empty
+/// directory. So the first read of a segment from a checkpoint compares its [SegmentFingerprint].
 public final class StoredSegment implements SegmentSource {
+    /// A larger segment has its own file, which is never recycled, and too many sections to read at its first use.
+    private static final long MAX_FULLY_COVERED_BYTES = 2 << 20;
+
     private final DataFile file;
     private final long fileOffset;
     private final long sizeBytes;
+    private final long fingerprint;
+    private volatile boolean isUnverified;
 
     /// Only the [FooterCache] writes this.
     volatile @Nullable Segment cachedSegment;
 
     volatile boolean recentlyUsed;
 
+    /// Creates a segment that no checkpoint will refer to.
     public StoredSegment(DataFile file, long fileOffset, long sizeBytes) {
+        this(file, fileOffset, sizeBytes, SegmentFingerprint.NONE);
+    }
+
+    private StoredSegment(DataFile file, long fileOffset, long sizeBytes, long fingerprint) {
+        this.fingerprint = fingerprint;
         this.file = file;
         this.fileOffset = fileOffset;
         this.sizeBytes = sizeBytes;
+    }
+
+    /// Returns the segment whose bytes, `contents`, are at `fileOffset`. It may block.
+    public static StoredSegment ofContents(DataFile file, long fileOffset, SegmentSource contents) {
+        long sizeBytes = contents.getSizeBytes();
+        return new StoredSegment(
+                file,
+                fileOffset,
+                sizeBytes,
+                SegmentFingerprint.computeFingerprint(contents, selectCoverage(file, sizeBytes)));
+    }
+
+    static StoredSegment ofCheckpointEntry(DataFile file, long fileOffset, long sizeBytes, long fingerprint) {
+        var segment = new StoredSegment(file, fileOffset, sizeBytes, fingerprint);
+        segment.isUnverified = true;
+        return segment;
+    }
+
+    public long getFingerprint() {
+        return fingerprint;
     }
 
     public DataFile getFile() {
@@ -55,6 +90,9 @@ public final class StoredSegment implements SegmentSource {
                     "Range with offset=%d and length=%d is outside a segment of sizeBytes=%d in path=%s"
                             .formatted(offset, length, sizeBytes, file.getPath()));
         }
+        if (isUnverified) {
+            verifyFingerprint();
+        }
         return file.readRange(fileOffset + offset, length, bypassesPageCache);
     }
 
@@ -80,5 +118,22 @@ public final class StoredSegment implements SegmentSource {
             recentlyUsed = true;
         }
         return cached;
+    }
+
+    private void verifyFingerprint() {
+        var contents = new StoredSegment(file, fileOffset, sizeBytes);
+        if (!SegmentFingerprint.matchesFingerprint(contents, selectCoverage(file, sizeBytes), fingerprint)) {
+            throw new CinderException(
+                    ErrorCode.CORRUPT_DATA,
+                    "The segment at offset=%d of path=%s is not that of the checkpoint: expectedFingerprint=%016x"
+                            .formatted(fileOffset, file.getPath(), fingerprint));
+        }
+        isUnverified = false;
+    }
+
+    private static SegmentFingerprint.Coverage selectCoverage(DataFile file, long sizeBytes) {
+        return file.getKind() == FileKind.LOG || sizeBytes <= MAX_FULLY_COVERED_BYTES
+                ? SegmentFingerprint.Coverage.ALL_SECTIONS
+                : SegmentFingerprint.Coverage.FIRST_ROW_GROUP;
     }
 }

@@ -9,6 +9,7 @@ import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ final class LogFormat {
                     new PartId(transactionId, segment.tabletId()),
                     segment.segmentIndex(),
                     segment.rowCount(),
-                    new StoredSegment(logFile.file(), contents.position(), sizeBytes)));
+                    StoredSegment.ofContents(logFile.file(), contents.position(), SegmentSource.of(segment.bytes()))));
             contents.put(segment.bytes().duplicate());
         }
         contents.putInt(startOffset, computeRecordChecksum(contents, startOffset, contents.position() - startOffset));
@@ -105,7 +106,8 @@ final class LogFormat {
         int segmentIndex = contents.getInt();
         int rowCount = contents.getInt();
         int sizeBytes = contents.getInt();
-        var stored = new StoredSegment(file, contents.position(), sizeBytes);
+        var stored = StoredSegment.ofContents(
+                file, contents.position(), SegmentSource.of(contents.slice(contents.position(), sizeBytes)));
         contents.position(contents.position() + sizeBytes);
         return new LoggedSegment(part, segmentIndex, rowCount, stored);
     }

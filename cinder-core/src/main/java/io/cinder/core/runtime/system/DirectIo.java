@@ -37,7 +37,7 @@ public final class DirectIo {
 
     /// Fills `target` with the bytes from `position` on, or throws `EOFException`.
     public static void readFully(Path path, long position, ByteBuffer target) throws IOException {
-        try (var file = new LocalFile(path, FileChannel.open(path))) {
+        try (var file = new LocalFile(path, FileChannel.open(path), () -> {})) {
             file.readUncached(position, target);
         }
     }

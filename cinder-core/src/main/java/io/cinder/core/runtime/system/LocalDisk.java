@@ -1,7 +1,6 @@
 package io.cinder.core.runtime.system;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -15,6 +14,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -24,17 +24,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A directory of the local file system, locked against other processes while it is open. Thread-safe.
+///
+/// Once the directory has been replaced, every operation fails that could mix its files with those of the other.
 public final class LocalDisk implements Disk, Closeable {
-    private static final String LOCK_FILE_NAME = "lock";
 
     private final Path root;
-    private @Nullable FileChannel lockFile;
+    private final DirectoryLock lock;
 
     /// Finding it reads the mount table.
     private volatile @Nullable FileStore fileStore;
 
     private LocalDisk(Path root) {
         this.root = root;
+        lock = new DirectoryLock(root);
     }
 
     /// Creates `directory` if it is missing, denies other users access to it, and locks it.
@@ -52,12 +54,13 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public DiskFile createFile(String path) throws IOException {
-        return new LocalFile(resolvePath(path), FileChannel.open(resolvePath(path), CREATE_NEW, READ, WRITE));
+        lock.checkDirectory();
+        return openCheckedFile(path, CREATE_NEW, READ, WRITE);
     }
 
     @Override
     public DiskFile openFile(String path) throws IOException {
-        return new LocalFile(resolvePath(path), FileChannel.open(resolvePath(path), READ, WRITE));
+        return openCheckedFile(path, READ, WRITE);
     }
 
     @Override
@@ -73,8 +76,8 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public synchronized void createDirectories(String path) throws IOException {
-        if (lockFile == null || !exists(LOCK_FILE_NAME)) {
-            lockRoot();
+        if (lock.lockDirectory()) {
+            fileStore = Files.getFileStore(root);
         }
         // Without the monitor, a second caller could find the directory and return before it is durable.
         DurableFiles.createDirectories(resolvePath(path));
@@ -89,7 +92,8 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public void visitEntries(String path, Consumer<String> visitor) throws IOException {
-        Path lockPath = root.resolve(LOCK_FILE_NAME);
+        lock.checkDirectory();
+        Path lockPath = lock.getLockPath();
         try (DirectoryStream<Path> entries =
                 Files.newDirectoryStream(resolvePath(path), entry -> !entry.equals(lockPath))) {
             entries.forEach(entry -> visitor.accept(String.valueOf(entry.getFileName())));
@@ -105,16 +109,19 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
+        lock.checkDirectory();
         Files.move(resolvePath(sourcePath), resolvePath(targetPath), StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override
     public void delete(String path) throws IOException {
+        lock.checkDirectory();
         Files.deleteIfExists(resolvePath(path));
     }
 
     @Override
     public void syncDirectory(String path) throws IOException {
+        lock.checkDirectory();
         DurableFiles.syncPath(resolvePath(path));
     }
 
@@ -129,24 +136,19 @@ public final class LocalDisk implements Disk, Closeable {
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        if (lockFile != null) {
-            lockFile.close();
-            lockFile = null;
-        }
+    public void close() throws IOException {
+        lock.close();
     }
 
-    /// It runs again after the directory has been emptied or replaced.
-    private void lockRoot() throws IOException {
-        close();
-        DurableFiles.createPrivateDirectory(root);
-        fileStore = Files.getFileStore(root);
-        FileChannel opened = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
-        if (opened.tryLock() == null) {
-            opened.close();
-            throw new IOException("Data directory %s is in use by another process".formatted(root));
+    private DiskFile openCheckedFile(String path, OpenOption... options) throws IOException {
+        FileChannel channel = FileChannel.open(resolvePath(path), options);
+        try {
+            lock.checkDirectory();
+        } catch (IOException failure) {
+            channel.close();
+            throw failure;
         }
-        lockFile = opened;
+        return new LocalFile(resolvePath(path), channel, lock::checkDirectory);
     }
 
     private FileStore getFileStore() throws IOException {

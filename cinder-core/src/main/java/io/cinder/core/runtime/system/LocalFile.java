@@ -15,8 +15,16 @@ final class LocalFile implements DiskFile {
 
     private final Path path;
     private final FileChannel channel;
+    private final PathCheck pathCheck;
 
-    LocalFile(Path path, FileChannel channel) {
+    /// Fails if the path of the file leads to another directory than when it was opened.
+    @FunctionalInterface
+    interface PathCheck {
+        void checkPath() throws IOException;
+    }
+
+    LocalFile(Path path, FileChannel channel, PathCheck pathCheck) {
+        this.pathCheck = pathCheck;
         this.path = path;
         this.channel = channel;
     }
@@ -46,12 +54,14 @@ final class LocalFile implements DiskFile {
     public void readUncached(long position, ByteBuffer target) throws IOException {
         long endPosition = position + target.remaining();
         DirectIo.tryReadBlocks(path, position, target);
+        pathCheck.checkPath();
         readFully(endPosition - target.remaining(), target);
     }
 
     @Override
     public boolean writeUncached(long position, ByteBuffer source) throws IOException {
         long endPosition = position + source.remaining();
+        pathCheck.checkPath();
         DirectIo.tryWriteBlocks(path, position, source);
         boolean isComplete = !source.hasRemaining();
         writeFully(endPosition - source.remaining(), source);
@@ -62,6 +72,8 @@ final class LocalFile implements DiskFile {
     public void sync() throws IOException {
         // This is fdatasync, which covers the size and omits the timestamps.
         channel.force(false);
+        // A restart would not find a file that a mount has hidden.
+        pathCheck.checkPath();
     }
 
     @Override
