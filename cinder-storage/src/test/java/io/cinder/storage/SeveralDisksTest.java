@@ -4,6 +4,7 @@ import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.core.runtime.DiskFile;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.testkit.SimulatedDisk;
@@ -183,6 +184,27 @@ class SeveralDisksTest {
     void refusesSeveralDisksUntilTheUpgradeIsFinalized() {
         cluster.coordinator.setFeatureLevel(FeatureLevel.LEVEL_1);
         assertThatThrownBy(() -> cluster.restartNode(0)).hasMessageContaining("FINALIZE UPGRADE");
+    }
+
+    @Test
+    void keepsRebuiltCopiesWhenFailedDiskReturnsWithDamagedFiles() throws IOException {
+        StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 10);
+        cluster.prepareLoad(load, 0);
+        simulation.runFor(Duration.ofSeconds(20));
+        firstDisk.setErrorProbability(1);
+        waitUntilFirstDiskFails();
+        cluster.prepareLoad(load, 0);
+        simulation.runFor(Duration.ofSeconds(20));
+        node.kill();
+        firstDisk.setErrorProbability(0);
+        for (String name : firstDisk.mount().listDirectory("data")) {
+            DiskFile file = firstDisk.mount().openFile("data/" + name);
+            file.writeFully(0, ByteBuffer.allocate((int) file.getSizeBytes()));
+            file.sync();
+        }
+        cluster.commitLoad(load);
+
+        assertServesAloneAfterPowerLoss();
     }
 
     private void loadAllTablets(int... nodeIndexes) {

@@ -13,6 +13,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LogPosition;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.replica.Rowset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// @param logPosition the segment log continues here
 /// @param lastOrphanedFileNumber the files through this number are [OrphanedFiles]
 /// @param appliedIndex the node had applied the coordinators' log through this index
+/// @param roundNumber orders the checkpoints of a node's disks that have the same `appliedIndex`
 record Checkpoint(
         int epoch,
         long nextFileNumber,
@@ -31,7 +33,13 @@ record Checkpoint(
         List<ReplicaEntry> replicas,
         List<PendingEntry> pendingSegments,
         long lastOrphanedFileNumber,
-        long appliedIndex) {
+        long appliedIndex,
+        long roundNumber) {
+    static final Comparator<Checkpoint> NEWEST_FIRST = Comparator.comparingInt(Checkpoint::epoch)
+            .thenComparingLong(Checkpoint::appliedIndex)
+            .thenComparingLong(Checkpoint::roundNumber)
+            .reversed();
+
     private static final RecordCodec<Checkpoint> CODEC = RecordCodec.of(Checkpoint.class);
 
     static MirroredFile<Checkpoint> getFile(Disk disk) {

@@ -146,7 +146,8 @@ public final class Checkpointer {
 
     private CompletableFuture<Void> writeRound(Round round, Collection<StorageDisk> disks) {
         return Futures.allOf(disks.stream()
-                .map(disk -> getDiskCheckpointer(disk).writeCheckpoint(appliedIndex, () -> completeRound(disk, round)))
+                .map(disk -> getDiskCheckpointer(disk)
+                        .writeCheckpoint(appliedIndex, round.number(), () -> completeRound(disk, round)))
                 .toList());
     }
 

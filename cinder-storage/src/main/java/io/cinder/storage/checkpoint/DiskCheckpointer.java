@@ -84,12 +84,13 @@ final class DiskCheckpointer {
 
     /// Writes a checkpoint after any running one, and runs `onDurable` if that succeeds. A failure is reported, and
     /// completes the result normally.
-    CompletableFuture<Void> writeCheckpoint(LongSupplier appliedIndex, Runnable onDurable) {
-        runningCheckpoint = runningCheckpoint.thenCompose(_ -> startCheckpoint(appliedIndex.getAsLong(), onDurable));
+    CompletableFuture<Void> writeCheckpoint(LongSupplier appliedIndex, long roundNumber, Runnable onDurable) {
+        runningCheckpoint =
+                runningCheckpoint.thenCompose(_ -> startCheckpoint(appliedIndex.getAsLong(), roundNumber, onDurable));
         return runningCheckpoint;
     }
 
-    private CompletableFuture<Void> startCheckpoint(long appliedIndex, Runnable onDurable) {
+    private CompletableFuture<Void> startCheckpoint(long appliedIndex, long roundNumber, Runnable onDurable) {
         orphanedFiles.releaseFilesIfReplaced();
         intervalStartNanos = scheduler.getNanoTime();
         long changeCount = disk.getFileTable().getChangeCount() + forcedWriteCount;
@@ -98,7 +99,7 @@ final class DiskCheckpointer {
                 activeFiles.stream().filter(DataFile::isUnused).toList();
         CompletableFuture<?> written = changeCount == durableChangeCount
                 ? CompletableFuture.completedFuture(null)
-                : writeState(appliedIndex, activeFiles);
+                : writeState(appliedIndex, roundNumber, activeFiles);
         return written.thenCompose(_ -> {
                     durableChangeCount = changeCount;
                     onDurable.run();
@@ -113,7 +114,7 @@ final class DiskCheckpointer {
                 });
     }
 
-    private CompletableFuture<?> writeState(long appliedIndex, List<DataFile> activeFiles) {
+    private CompletableFuture<?> writeState(long appliedIndex, long roundNumber, List<DataFile> activeFiles) {
         disk.getFileTable().takeChangedTabletIds().forEach(this::captureReplica);
         List<LoggedSegment> pendingSegments = pending.listSegments(disk);
         long nextFileNumber = disk.getDirectory().getNextFileNumber();
@@ -137,7 +138,8 @@ final class DiskCheckpointer {
                     List.copyOf(entries.values()),
                     Lists.transform(pendingSegments, Checkpoint.PendingEntry::of),
                     lastOrphanedFileNumber,
-                    appliedIndex));
+                    appliedIndex,
+                    roundNumber));
             return logPosition;
         });
     }

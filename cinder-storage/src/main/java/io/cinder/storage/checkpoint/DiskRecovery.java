@@ -1,5 +1,6 @@
 package io.cinder.storage.checkpoint;
 
+import com.google.common.collect.Multimaps;
 import io.cinder.core.id.TabletId;
 import io.cinder.storage.file.DataDirectory;
 import io.cinder.storage.file.DiskMonitor;
@@ -16,8 +17,11 @@ import io.cinder.storage.segment.VersionSet;
 import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +43,14 @@ record DiskRecovery(
         directory.open(recovered.map(Checkpoint::nextFileNumber).orElse(1L));
         long nextFileNumber = directory.getNextFileNumber();
         Checkpoint checkpoint = recovered.orElseGet(() -> new Checkpoint(
-                currentEpoch, nextFileNumber, LogPosition.atStartOf(0), List.of(), List.of(), nextFileNumber - 1, 0));
+                currentEpoch,
+                nextFileNumber,
+                LogPosition.atStartOf(0),
+                List.of(),
+                List.of(),
+                nextFileNumber - 1,
+                0,
+                0));
         return new DiskRecovery(
                 disk,
                 checkpoint,
@@ -61,13 +72,7 @@ record DiskRecovery(
                 findRowset(entry.tabletId(), rowset).ifPresent(found -> replicas.restoreRowset(replica, found));
             }
         }
-        for (Checkpoint.PendingEntry entry : checkpoint.pendingSegments()) {
-            entry.location()
-                    .findSegment(disk.getFileTable())
-                    .map(stored -> new LoggedSegment(entry.part(), entry.segmentIndex(), entry.rowCount(), stored))
-                    .ifPresent(pending::addSegment);
-        }
-        laterSegments.forEach(pending::addSegment);
+        restorePendingParts(pending);
         disk.getLog().start(pending::addSegment);
         LOG.info(
                 "Recovered disk={}: replicaCount={}, pendingSegmentCount={}, epoch={}",
@@ -75,6 +80,29 @@ record DiskRecovery(
                 checkpoint.replicas().size(),
                 checkpoint.pendingSegments().size() + laterSegments.size(),
                 checkpoint.epoch());
+    }
+
+    /// Leaves out each part of which a disk with a newer checkpoint has the same segments.
+    private void restorePendingParts(PendingStore pending) {
+        List<LoggedSegment> segments = new ArrayList<>();
+        for (Checkpoint.PendingEntry entry : checkpoint.pendingSegments()) {
+            entry.location()
+                    .findSegment(disk.getFileTable())
+                    .map(stored -> new LoggedSegment(entry.part(), entry.segmentIndex(), entry.rowCount(), stored))
+                    .ifPresent(segments::add);
+        }
+        segments.addAll(laterSegments);
+        Multimaps.index(segments, LoggedSegment::part).asMap().forEach((part, copy) -> {
+            if (!mapRowCountsByIndex(copy).equals(mapRowCountsByIndex(pending.getSegments(part)))
+                    || pending.listDisks(part).size() > 1) {
+                copy.forEach(pending::addSegment);
+            }
+        });
+    }
+
+    private static Map<Integer, Integer> mapRowCountsByIndex(Collection<LoggedSegment> segments) {
+        return segments.stream()
+                .collect(Collectors.toMap(LoggedSegment::segmentIndex, LoggedSegment::rowCount, (first, _) -> first));
     }
 
     private Optional<Rowset> findRowset(TabletId tabletId, Checkpoint.RowsetEntry entry) {

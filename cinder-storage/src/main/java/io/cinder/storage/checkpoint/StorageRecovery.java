@@ -70,11 +70,12 @@ public final class StorageRecovery {
     }
 
     private int restoreState() {
-        // Of two rowsets with one version number, that of the later epoch is valid.
+        // Of two rowsets with one version number, that of the later epoch is valid. Within an epoch, a disk with an
+        // older checkpoint may have failed, and its replicas have then been rebuilt on another.
         List<DiskRecovery> recoveries = reads.values().stream()
                 .filter(read -> !read.isCancelled())
                 .map(Futures::awaitResult)
-                .sorted(Comparator.comparingInt(DiskRecovery::getEpoch).reversed())
+                .sorted(Comparator.comparing(DiskRecovery::checkpoint, Checkpoint.NEWEST_FIRST))
                 .toList();
         DiskRecovery oldest = recoveries.getLast();
         for (DiskRecovery recovery : recoveries) {
