@@ -116,7 +116,7 @@ record ClusterState(
         var recycleBinCommands = new RecycleBinCommands(store, catalog, recycleBin, conflicts);
         recycleBinCommands.registerHandlers(handlers);
         new AuditLog(store).registerHandlers(handlers);
-        new CatalogCommands(catalog, recycleBin, allocator, conflicts).registerHandlers(handlers);
+        new CatalogCommands(catalog, tablets, recycleBin, allocator, conflicts).registerHandlers(handlers);
         new ViewCommands(catalog).registerHandlers(handlers);
         var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites);
         transactionCommands.registerHandlers(handlers);

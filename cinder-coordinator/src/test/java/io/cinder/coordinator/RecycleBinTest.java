@@ -34,6 +34,7 @@ import io.cinder.protocol.transaction.CommittedLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecycleBinTest {
@@ -215,6 +216,54 @@ class RecycleBinTest {
         node.usablePercent = 14;
         cluster.advanceSeconds(2);
         assertThat(listItems()).extracting(item -> item.partition().key()).containsExactly(3L);
+    }
+
+    @Test
+    void keepsEntriesWhoseSpaceDoesNotHelpAFillingDisk() {
+        ScriptedNode node = cluster.nodes.getFirst();
+        var sizes = new ArrayList<Heartbeat.ReplicaSize>();
+        for (long tabletBytes : List.of(10L, 1_500L)) {
+            cluster.commitLoad(table, null, tabletBytes)
+                    .tablets()
+                    .forEach(tablet -> sizes.add(new Heartbeat.ReplicaSize(tablet.tabletId(), tabletBytes)));
+        }
+        node.sizeReport = new Heartbeat.SizeReport(Long.MAX_VALUE, sizes);
+        node.capacityBytes = 100_000;
+        node.usablePercent = 7;
+        truncateTable();
+        cluster.advanceSeconds(5);
+        assertThat(listItems()).hasSize(2);
+
+        // Pushes stop at the reserve, and the larger entry alone lets them continue.
+        node.usablePercent = 5;
+        cluster.advanceSeconds(5);
+        assertThat(listItems()).extracting(item -> item.partition().key()).containsExactly(10L);
+    }
+
+    @Test
+    void keepsTruncatedTableWithMoreReplicasThanTheLimit() {
+        cluster.commitLoad(table, null, 0);
+        dropTable("sales", false);
+        TableDescriptor large = cluster.createTable("sales", 256);
+        LongStream.range(0, 200).forEach(key -> cluster.commitLoad(large, null, key));
+        truncateTable();
+        cluster.advanceSeconds(3);
+
+        assertThat(listItems()).hasSize(201);
+    }
+
+    @Test
+    void expiresExcessReplicasOfTheTableThatHasMost() {
+        cluster.commitLoad(table, null, 0);
+        dropTable("sales", false);
+        TableDescriptor reloaded = cluster.createTable("sales", 256);
+        for (int count = 0; count < 200; count++) {
+            cluster.commitLoad(reloaded, null, 0);
+            truncateTable();
+        }
+        cluster.advanceSeconds(3);
+
+        assertThat(listItems()).hasSize(197).first().matches(item -> item.isTable("retail", "sales"));
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
@@ -42,13 +43,19 @@ public final class CatalogCommands {
     record DropStagingTable(TableId tableId) implements Command<Empty> {}
 
     private final CatalogState catalog;
+    private final TabletDirectory tablets;
     private final RecycleBin recycleBin;
     private final PartitionAllocator allocator;
     private final TwoPhaseConflicts conflicts;
 
     public CatalogCommands(
-            CatalogState catalog, RecycleBin recycleBin, PartitionAllocator allocator, TwoPhaseConflicts conflicts) {
+            CatalogState catalog,
+            TabletDirectory tablets,
+            RecycleBin recycleBin,
+            PartitionAllocator allocator,
+            TwoPhaseConflicts conflicts) {
         this.catalog = catalog;
+        this.tablets = tablets;
         this.recycleBin = recycleBin;
         this.allocator = allocator;
         this.conflicts = conflicts;
@@ -177,10 +184,23 @@ public final class CatalogCommands {
                         .toList();
         allocator.checkCapacity(table.getDescriptor().definition(), partitions.size());
         conflicts.checkPartitionsDroppable(partitions, command.force());
+        boolean createsSuccessors =
+                command.force() || !omitsSuccessors(table.getDescriptor().definition(), partitions.size());
         for (PartitionState partition : partitions) {
             recycleBin.dropPartition(partition, DropCause.TRUNCATE, command.force());
-            allocator.createPartition(table, partition.getKey());
+            if (createsSuccessors) {
+                allocator.createPartition(table, partition.getKey());
+            }
         }
+    }
+
+    /// Empty partitions must not evict rows from the recycle bin. Loads create those that they need.
+    private boolean omitsSuccessors(TableDefinition table, int partitionCount) {
+        return catalog.getCatalog().featureLevel() >= FeatureLevel.LEVEL_3
+                && table.schema().partitioning() != null
+                && tablets.getReplicaCount()
+                                + (long) partitionCount * table.schema().bucketCount() * table.replicaCount()
+                        > RecycleBinLimits.MAX_CLUSTER_REPLICA_COUNT;
     }
 
     private void dropPartition(DropPartition command) {

@@ -1,6 +1,8 @@
 package io.cinder.coordinator.ddl;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
@@ -16,32 +18,25 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.DiskReserve;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Expires the oldest entries of the [RecycleBin]: after their retention, or as soon as new data needs their disk space
-/// or their replicas. Confined to the event loop.
+/// Expires the entries of the [RecycleBin]: after their retention, beyond the [RecycleBinLimits], or when their disk
+/// space keeps a node accepting loads. Confined to the event loop.
 public final class RecycleBinExpirer implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(RecycleBinExpirer.class);
 
     /// Keeps one command within a few milliseconds.
     private static final int MAX_ENTRIES_PER_PASS = 100;
 
-    /// The partitions of two tables of the largest size.
-    private static final int MAX_ENTRY_COUNT = 200_000;
-
-    /// Three quarters of the count at which new partitions are refused.
-    private static final int MAX_REPLICA_COUNT = 1_500_000;
-
-    /// A table that is truncated in a loop must not fill the heaps of a small cluster.
-    private static final int MAX_REPLICAS_PER_NODE = 50_000;
+    /// A search can read every entry, so one that selects nothing is not repeated in each pass.
+    private static final long SEARCH_INTERVAL_MILLIS = 1_000;
 
     /// By then, a node has rewritten the files that removed replicas shared with others.
     private static final long RECLAMATION_MILLIS = 30_000;
@@ -49,13 +44,16 @@ public final class RecycleBinExpirer implements LeaderTask {
     /// The bytes of expired entries that a node has not yet reported as usable.
     private record Reclamation(long pendingBytes, long lastUsableBytes, long deadlineMillis) {}
 
+    private record EntrySize(RecycleBin.Entry entry, long sizeBytes) {}
+
     private final RecycleBin recycleBin;
     private final NodeRegistry nodes;
-    private final TabletDirectory tablets;
+    private final RecycleBinLimits limits;
     private final HeartbeatTracker heartbeats;
     private final UsageTracker usage;
     private final Duration retention;
     private final Map<NodeId, Reclamation> reclamations = new HashMap<>();
+    private long nextSearchMillis;
 
     public RecycleBinExpirer(
             RecycleBin recycleBin,
@@ -66,7 +64,7 @@ public final class RecycleBinExpirer implements LeaderTask {
             Duration retention) {
         this.recycleBin = recycleBin;
         this.nodes = nodes;
-        this.tablets = tablets;
+        limits = new RecycleBinLimits(recycleBin, nodes, tablets);
         this.heartbeats = heartbeats;
         this.usage = usage;
         this.retention = retention;
@@ -85,111 +83,110 @@ public final class RecycleBinExpirer implements LeaderTask {
         if (!dueIds.isEmpty()) {
             return List.of(new RecycleBinCommands.ExpireEntries(dueIds, /* isEarly= */ false));
         }
+        if (logTimeMillis < nextSearchMillis) {
+            return List.of();
+        }
         List<Long> earlyIds = Stream.concat(
-                        selectExcessEntries().stream(), selectEntriesOnFullDisks(logTimeMillis).stream())
+                        limits.selectExcessEntries(MAX_ENTRIES_PER_PASS).stream(),
+                        selectEntriesOnFullDisks(logTimeMillis).stream())
                 .toList();
-        return earlyIds.isEmpty()
-                ? List.of()
-                : List.of(new RecycleBinCommands.ExpireEntries(earlyIds, /* isEarly= */ true));
+        if (earlyIds.isEmpty()) {
+            nextSearchMillis = logTimeMillis + SEARCH_INTERVAL_MILLIS;
+            return List.of();
+        }
+        return List.of(new RecycleBinCommands.ExpireEntries(earlyIds, /* isEarly= */ true));
     }
 
-    private List<Long> selectExcessEntries() {
-        long maxReplicaCount = Math.min(
-                MAX_REPLICA_COUNT,
-                (long) MAX_REPLICAS_PER_NODE * nodes.getNodes().size());
-        long excessReplicaCount = tablets.getReplicaCount() - maxReplicaCount;
-        if (excessReplicaCount > 0) {
-            excessReplicaCount -= countReplicas(
-                    tablets.getDroppedPartitions().values().stream().filter(partition -> !partition.isRetained()));
-        }
-        var ids = new ArrayList<Long>();
-        for (RecycleBin.Entry entry : Iterables.limit(recycleBin.getEntries().values(), MAX_ENTRIES_PER_PASS)) {
-            if (excessReplicaCount > 0 || recycleBin.getEntries().size() - ids.size() > MAX_ENTRY_COUNT) {
-                ids.add(entry.id());
-                excessReplicaCount -= countReplicas(recycleBin.getPartitions(entry).stream());
-            }
-        }
-        if (!ids.isEmpty()) {
-            LOG.warn(
-                    "Expiring entryCount={} of the recycle bin early, to stay within maxReplicaCount={} and maxEntryCount={}",
-                    ids.size(),
-                    maxReplicaCount,
-                    MAX_ENTRY_COUNT);
-        }
-        return ids;
-    }
-
-    private static long countReplicas(Stream<PartitionState> partitions) {
-        return partitions
-                .flatMap(partition -> partition.getTablets().stream())
-                .mapToLong(tablet -> tablet.getPlacement().getHolders().size())
-                .sum();
-    }
-
+    /// Serves one node per pass, because its entries may free enough on the others too.
     private List<Long> selectEntriesOnFullDisks(long logTimeMillis) {
-        Map<NodeId, Long> missingBytes = computeMissingBytes(logTimeMillis);
-        String description = missingBytes.toString();
-        var ids = new ArrayList<Long>();
+        Map<NodeId, NodeSpace> spaces = findFillingDisks(logTimeMillis);
+        if (spaces.isEmpty()) {
+            return List.of();
+        }
+        ListMultimap<NodeId, EntrySize> entriesByNode = ArrayListMultimap.create();
         for (RecycleBin.Entry entry : recycleBin.getEntries().values()) {
-            if (missingBytes.isEmpty() || ids.size() == MAX_ENTRIES_PER_PASS) {
-                break;
-            }
-            Map<NodeId, Long> sizes = sumBytesByNode(entry);
-            if (!Collections.disjoint(sizes.keySet(), missingBytes.keySet())) {
-                ids.add(entry.id());
-                sizes.forEach((nodeId, bytes) -> {
-                    missingBytes.computeIfPresent(nodeId, (_, missing) -> missing > bytes ? missing - bytes : null);
-                    reclamations.computeIfPresent(
-                            nodeId,
-                            (_, known) -> new Reclamation(
-                                    known.pendingBytes() + bytes,
-                                    known.lastUsableBytes(),
-                                    logTimeMillis + RECLAMATION_MILLIS));
-                });
+            Maps.filterKeys(sumBytesByNode(entry), spaces::containsKey)
+                    .forEach((nodeId, bytes) -> entriesByNode.put(nodeId, new EntrySize(entry, bytes)));
+        }
+        for (Map.Entry<NodeId, NodeSpace> node : spaces.entrySet()) {
+            List<RecycleBin.Entry> selected = selectNeededEntries(node.getValue(), entriesByNode.get(node.getKey()));
+            if (!selected.isEmpty()) {
+                LOG.warn(
+                        "Expiring entryCount={} of the recycle bin early, because disks are filling up: nodeId={} has {}",
+                        selected.size(),
+                        node.getKey(),
+                        node.getValue());
+                selected.forEach(entry -> addReclamations(entry, logTimeMillis));
+                return selected.stream().map(RecycleBin.Entry::id).toList();
             }
         }
-        if (!ids.isEmpty()) {
-            LOG.warn(
-                    "Expiring entryCount={} of the recycle bin early, because disks are filling up: missingBytesByNodeId={}",
-                    ids.size(),
-                    description);
+        return List.of();
+    }
+
+    /// Returns the oldest of `entries` that free enough space, except those without which the others do.
+    private static List<RecycleBin.Entry> selectNeededEntries(NodeSpace space, List<EntrySize> entries) {
+        long surplusBytes = -computeBytesToFree(
+                space, entries.stream().mapToLong(EntrySize::sizeBytes).sum());
+        int count = 0;
+        while (surplusBytes < 0) {
+            surplusBytes += entries.get(count++).sizeBytes();
         }
-        return ids;
+        var selected = new ArrayList<RecycleBin.Entry>();
+        for (EntrySize candidate : entries.subList(0, count).reversed()) {
+            if (candidate.sizeBytes() <= surplusBytes) {
+                surplusBytes -= candidate.sizeBytes();
+            } else {
+                selected.add(candidate.entry());
+            }
+        }
+        return selected.reversed().stream().limit(MAX_ENTRIES_PER_PASS).toList();
+    }
+
+    /// Returns what takes the node to the highest target that `recycledBytes` can reach, or 0 if they reach none: its
+    /// whole margin, room for file loads, which stop at twice the reserve, or room for pushes.
+    private static long computeBytesToFree(NodeSpace space, long recycledBytes) {
+        long reserveBytes = DiskReserve.computeBytes(space.capacityBytes());
+        // Less would not let loads continue for a useful time.
+        long minGainBytes = reserveBytes / 5;
+        return LongStream.of(
+                        space.getMinUsableBytesForHistory(),
+                        2 * reserveBytes + minGainBytes,
+                        reserveBytes + minGainBytes)
+                .filter(targetBytes -> targetBytes > space.usableBytes())
+                .map(targetBytes -> Math.max(targetBytes - space.usableBytes(), minGainBytes))
+                .filter(bytes -> bytes <= recycledBytes)
+                .max()
+                .orElse(0);
     }
 
     /// Counts the space that nodes are about to free. Otherwise each pass until then would expire further entries.
-    private Map<NodeId, Long> computeMissingBytes(long logTimeMillis) {
-        Map<NodeId, Long> missingBytes = new TreeMap<>();
+    private Map<NodeId, NodeSpace> findFillingDisks(long logTimeMillis) {
+        Map<NodeId, NodeSpace> spaces = new TreeMap<>();
         for (NodeRecord node : nodes.getNodes()) {
             heartbeats
                     .findReport(node.getId())
                     .filter(report -> node.isAlive() && report.hasAllSizes())
                     .ifPresent(report -> {
+                        long usableBytes = report.getHeartbeat().usableBytes();
                         var space = new NodeSpace(
-                                report.getHeartbeat().usableBytes(),
+                                usableBytes + updateReclamation(node.getId(), usableBytes, logTimeMillis),
                                 report.getHeartbeat().capacityBytes());
-                        long usableBytes = space.usableBytes()
-                                + updateReclamation(node.getId(), space.usableBytes(), logTimeMillis);
-                        long bytes = space.getMinUsableBytesForHistory() - usableBytes;
-                        // If other files have filled the disk, its loads would fail even without the bin.
-                        if (bytes > 0
-                                && hasRecycledBytes(
-                                        node.getId(), DiskReserve.computeBytes(space.capacityBytes()) - usableBytes)) {
-                            missingBytes.put(node.getId(), bytes);
+                        if (space.usableBytes() < space.getMinUsableBytesForHistory()) {
+                            spaces.put(node.getId(), space);
                         }
                     });
         }
-        return missingBytes;
+        return spaces;
     }
 
-    private boolean hasRecycledBytes(NodeId nodeId, long minBytes) {
-        long totalBytes = 0;
-        for (Iterator<RecycleBin.Entry> entries =
-                        recycleBin.getEntries().values().iterator();
-                totalBytes < minBytes && entries.hasNext(); ) {
-            totalBytes += sumBytesByNode(entries.next()).getOrDefault(nodeId, 0L);
-        }
-        return totalBytes >= minBytes;
+    private void addReclamations(RecycleBin.Entry entry, long logTimeMillis) {
+        sumBytesByNode(entry)
+                .forEach((nodeId, bytes) -> reclamations.computeIfPresent(
+                        nodeId,
+                        (_, known) -> new Reclamation(
+                                known.pendingBytes() + bytes,
+                                known.lastUsableBytes(),
+                                logTimeMillis + RECLAMATION_MILLIS)));
     }
 
     /// Returns the bytes that the node has yet to free.
