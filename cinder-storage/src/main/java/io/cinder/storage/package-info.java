@@ -13,6 +13,7 @@
 /// One replica of each tablet merges, and its peers fetch the result, or merge too if it is late. A gap blocks no
 /// merge. If a write or fsync of the log fails, its prepares fail with `DISK_FAILURE`, and the log continues in a new
 /// file. If the fsync of a shared file fails, no checkpoint succeeds until its segments are copied to another file.
+/// A segment is synced before it replaces another, so that failure loses no durable row.
 ///
 /// A starting node registers a new incarnation, reads the checkpoint, replays the log after it, and asks the
 /// coordinator for its replicas and binding records. It opens no segment. Each storage directory holds the following

@@ -68,6 +68,15 @@ final class Inode {
         syncedSizeBytes = sizeBytes;
     }
 
+    /// Drops the unsynced contents but keeps the size, as Linux may after a failed writeback.
+    void discardUnsyncedWrites() {
+        for (UndoRecord undo : undoRecords.reversed()) {
+            System.arraycopy(undo.oldBytes(), 0, bytes, undo.position(), undo.oldBytes().length);
+        }
+        setSize(sizeBytes);
+        undoRecords.clear();
+    }
+
     /// Keeps all, none, a prefix or random parts of the unsynced changes.
     void failPower(RandomGenerator random) {
         if (!undoRecords.isEmpty()) {

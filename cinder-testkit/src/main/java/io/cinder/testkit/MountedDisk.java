@@ -162,7 +162,7 @@ final class MountedDisk implements Disk {
         public void sync() throws IOException {
             checkOpen();
             device.beginSync(generation);
-            inode.sync();
+            device.syncFile(path, inode);
         }
 
         @Override

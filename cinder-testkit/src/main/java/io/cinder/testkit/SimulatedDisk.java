@@ -20,6 +20,7 @@ public final class SimulatedDisk {
     private long usedBytes;
     private double errorProbability;
     private long syncCount;
+private Predicate<String> failingSyncFilter = _ -> false;
     private Optional<SimulatedHardware> hardware = Optional.empty();
     private Runnable syncListener = () -> {};
     private int operationsUntilCrash;
@@ -75,6 +76,11 @@ public final class SimulatedDisk {
     /// Makes each read, change or sync fail with `probability`.
     public void setErrorProbability(double probability) {
         errorProbability = probability;
+    }
+
+    /// Makes the next sync of a file that `pathFilter` accepts fail, and discard the file's unsynced writes.
+    public void failNextSync(Predicate<String> pathFilter) {
+        failingSyncFilter = pathFilter;
     }
 
     /// Makes every read of the file at `path` fail, as bad sectors do.
@@ -140,6 +146,15 @@ public final class SimulatedDisk {
         syncCount++;
         hardware.ifPresent(SimulatedHardware::recordSync);
         syncListener.run();
+    }
+
+    void syncFile(String path, Inode inode) throws IOException {
+        if (failingSyncFilter.test(path)) {
+            failingSyncFilter = _ -> false;
+            inode.discardUnsyncedWrites();
+            throw new IOException("Input/output error");
+        }
+        inode.sync();
     }
 
     void setHardware(SimulatedHardware hardware) {

@@ -298,7 +298,8 @@ public final class Compactor {
                 outputs.add(merge.writer().finishSegment());
             }
         }
-        boolean isSmall = outputs.size() == 1 && outputs.getFirst().getSizeBytes() <= MAX_ANNOUNCED_BYTES;
+        merge.writer().syncSegments();
+boolean isSmall = outputs.size() == 1 && outputs.getFirst().getSizeBytes() <= MAX_ANNOUNCED_BYTES;
         return new MergeResult(
                 new Rowset(merge.versions(), null, outputs),
                 rowCount,

@@ -194,7 +194,8 @@ public final class FileReclaimer {
                 completions.add(() -> relocation.onReadFailure().accept(failure));
             }
         }
-        return completions;
+        writer.syncSegments();
+return completions;
     }
 
     /// The segments of one rowset, or one pending segment.

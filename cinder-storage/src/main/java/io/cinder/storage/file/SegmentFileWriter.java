@@ -1,5 +1,8 @@
 package io.cinder.storage.file;
 
+import io.cinder.storage.segment.Segment;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.cinder.storage.segment.SegmentOutput;
 import io.cinder.storage.segment.SegmentSource;
 import java.io.IOException;
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// One thread at a time may use it. Writes block, and [#close] does not. The segments stay leased until then, so
 /// the caller first installs them; any that it has not installed are reclaimed. The next checkpoint makes them durable.
+/// Segments that replace others need [#syncSegments] first, because a failed sync can lose their bytes.
 public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     private static final int COPY_BUFFER_BYTES = 256 << 10;
 
@@ -17,6 +21,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     private final SharedFileAppender sharedFileAppender;
     private final int maxSharedSegmentBytes;
     private final FileLease lease = new FileLease();
+private final Set<DataFile> unsyncedFiles = new LinkedHashSet<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DataFile dedicatedFile;
 
@@ -55,9 +60,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
         if (dedicatedFile != null) {
             DataFile file = dedicatedFile;
             dedicatedFile = null;
-            file.appendUncached(buffer.flip());
-            buffer.clear();
-            return StoredSegment.ofContents(file, 0, new StoredSegment(file, 0, file.getSizeBytes()));
+            file.appendUncached(buffer.flip()); buffer.clear(); unsyncedFiles.add(file); return StoredSegment.ofContents(file, 0, new StoredSegment(file, 0, file.getSizeBytes()));
         }
         StoredSegment segment = appendToSharedFile(buffer.flip());
         buffer.clear();
@@ -81,11 +84,26 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
 
     /// Writes the bytes of `source` as one segment.
     public StoredSegment copySegment(StoredSegment source) throws IOException {
-        long offset = 0;
+        // A segment without a valid footer has no fingerprint, so this fails before it writes.
+Segment.open(source);
+long offset = 0;
         for (; source.getSizeBytes() - offset > COPY_BUFFER_BYTES; offset += COPY_BUFFER_BYTES) {
             write(source.readRange(offset, COPY_BUFFER_BYTES));
         }
-        return finishSegment(source.readRange(offset, (int) (source.getSizeBytes() - offset)));
+        StoredSegment copy = finishSegment(source.readRange(offset, (int) (source.getSizeBytes() - offset)));
+        // Otherwise a corrupt chunk is copied as it is, because the other chunks may have no further copy.
+        if (source.getFile().hasSyncFailed()) {
+            Segment.open(copy).verifyChecksums();
+        }
+        return copy;
+    }
+
+    /// Makes the bytes of the finished segments durable.
+    public void syncSegments() throws IOException {
+        for (DataFile file : unsyncedFiles) {
+            file.sync();
+        }
+        unsyncedFiles.clear();
     }
 
     @Override
@@ -97,6 +115,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
         StoredSegment range = sharedFileAppender.allocateSegment(bytes.remaining(), lease);
         SegmentSource contents = SegmentSource.of(bytes);
         range.getFile().writeRange(range.getFileOffset(), bytes);
+unsyncedFiles.add(range.getFile());
         return StoredSegment.ofContents(range.getFile(), range.getFileOffset(), contents);
     }
 }

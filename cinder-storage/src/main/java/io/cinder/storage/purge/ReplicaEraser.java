@@ -100,6 +100,7 @@ public record ReplicaEraser(
                 outputs.set(index, writer.finishSegment());
             }
         }
-        return outputs;
+        writer.syncSegments();
+return outputs;
     }
 }

@@ -88,7 +88,7 @@ final class RowsetImporter {
         return copied.thenCompose(_ -> disk.submitTask(workClass, () -> completeRowset(remote, segments)))
                 .thenApply(imported -> {
                     imported.versions().forEach(version -> checkAgainstCommit(version, imported.hasErasedRows()));
-                    replicas.installRowset(replica, imported.rowset());
+                    installRowset(imported.rowset());
                     return imported.rowset();
                 });
     }
@@ -101,12 +101,21 @@ final class RowsetImporter {
                 segments.add(writer.finishSegment(bytes.duplicate()));
             }
         }
-        var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
+        if (remote.loadTransactionId() == null) { writer.syncSegments(); }
+var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
         return new ImportedRowset(
                 rowset,
                 rowset.readVersions(),
                 rowset.openSegments().stream()
                         .anyMatch(selection -> selection.segment().getMinSnapshot() > 0));
+    }
+
+    /// An unmerged rowset is not synced, because a read may wait for it. So it must not replace a late prepare.
+    private void installRowset(Rowset rowset) {
+        long version = rowset.getVersions().getMaxVersion();
+        if (rowset.getLoadTransactionId() == null || replica.getMissingVersions(version).contains(version)) {
+            replicas.installRowset(replica, rowset);
+        }
     }
 
     private void checkAgainstCommit(SegmentVersion received, boolean hasErasedRows) {
