@@ -33,7 +33,8 @@ final class StorageDirectories {
                                 ? environment.workers()
                                 : new PooledWorkers(
                                         environment.scheduler(),
-                                        Runtime.getRuntime().availableProcessors())))
+                                        Runtime.getRuntime().availableProcessors()),
+                        options.servePurgedRows))
                 .toList();
     }
 }

@@ -1,12 +1,13 @@
 package io.cinder.storage;
 
-import java.time.Duration;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailedSyncTest {
     /// One load is copied out of the log. Twelve are merged by one node, and the others fetch the result.

@@ -76,6 +76,7 @@ final class FakeCoordinator {
     private final Set<TransactionId> openTransactions = new HashSet<>();
     private ClusterIdentity cluster = new ClusterIdentity(new UUID(0, 1), 0);
     private Map<TabletId, Long> sharedVersions = Map.of();
+    private Map<TableId, Long> minCheckpointPositions = Map.of();
     private long transactionCount;
     private int truncatedIndex;
     private int featureLevel = FeatureLevel.SUPPORTED;
@@ -147,6 +148,12 @@ final class FakeCoordinator {
 
     void setFeatureLevel(int featureLevel) {
         this.featureLevel = featureLevel;
+    }
+
+    /// Acts like the end of a purge, which all existing checkpoints precede.
+    void releaseRemovals() {
+        events.add(new PublishEvent.TableAltered(TABLE));
+        minCheckpointPositions = Map.of(TABLE.id(), (long) events.size());
     }
 
     void truncateEvents() {
@@ -270,7 +277,7 @@ final class FakeCoordinator {
                 request.dataEpoch() == cluster.epoch() ? Map.of() : sharedVersions,
                 retainedCommits.isEmpty() ? 0 : retainedCommits.firstKey(),
                 null,
-                Map.of());
+                minCheckpointPositions);
     }
 
     private ReadBindingRecords.Page readBindingRecords(ReadBindingRecords request) {

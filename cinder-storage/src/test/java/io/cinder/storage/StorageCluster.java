@@ -64,6 +64,9 @@ final class StorageCluster {
     /// Applies at the next start of a node.
     StorageConfig config;
 
+    /// Applies at the next start of a node.
+    boolean servesPurgedRows;
+
     private final SimulatedProcess loader;
     private final List<SimulatedProcess> nodes = new ArrayList<>();
     private final Map<Integer, StorageService> services = new HashMap<>();
@@ -285,13 +288,18 @@ final class StorageCluster {
                 Duration.ofSeconds(60));
     }
 
-    private static List<StorageDevice> mountDevices(SimulatedProcess process) {
+    private List<StorageDevice> mountDevices(SimulatedProcess process) {
         List<StorageDevice> devices = new ArrayList<>();
         for (SimulatedDisk disk : process.getExtraDisks()) {
             Environment mounted = process.mountDisk(disk);
-            devices.add(new StorageDevice("disk-" + devices.size(), mounted.disk(), mounted.workers()));
+            devices.add(
+                    new StorageDevice("disk-" + devices.size(), mounted.disk(), mounted.workers(), servesPurgedRows));
         }
-        return devices.isEmpty() ? List.of(StorageDevice.of(process.getEnvironment())) : devices;
+        Environment environment = process.getEnvironment();
+        return devices.isEmpty()
+                ? List.of(new StorageDevice(
+                        "data-directory", environment.disk(), environment.workers(), servesPurgedRows))
+                : devices;
     }
 
     static ByteBuffer encodeSegment(BatchEncoder encoder, long[] values) {

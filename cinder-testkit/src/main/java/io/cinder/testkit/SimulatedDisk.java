@@ -20,7 +20,7 @@ public final class SimulatedDisk {
     private long usedBytes;
     private double errorProbability;
     private long syncCount;
-private Predicate<String> failingSyncFilter = _ -> false;
+    private Predicate<String> failingSyncFilter = _ -> false;
     private Optional<SimulatedHardware> hardware = Optional.empty();
     private Runnable syncListener = () -> {};
     private int operationsUntilCrash;

@@ -9,7 +9,7 @@ import java.util.List;
 /// Deletes a table's removals through `throughIndex`, whose rows no replica holds any longer.
 ///
 /// @param barrierIndex follows the erasure. Each disk has a checkpoint from this index on, so one with an earlier
-///     checkpoint is an old copy, and its node discards the table's rows on it.
+///     checkpoint is an old copy, and its node does not serve the table's rows on it.
 /// @param nodes all nodes, as they were before they were checked
 @TypeId(885)
 public record ReleaseRemovals(TableId tableId, long throughIndex, long barrierIndex, List<NodeIncarnation> nodes)

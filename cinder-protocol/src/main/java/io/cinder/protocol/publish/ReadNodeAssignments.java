@@ -24,7 +24,7 @@ public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
     ///     The node discards its later versions, whose numbers are assigned again. Empty if `dataEpoch` is current.
     /// @param nextCursor continues `retainedCommits` with [ReadBindingRecords], unless it is 0
     /// @param nextTabletId continues `assignments` with [ReadAssignmentPage], unless it is null
-    /// @param minCheckpointPositions a starting node discards a table's rows from each disk whose
+    /// @param minCheckpointPositions a starting node masks a table's rows on each disk whose
     ///     checkpoint precedes this cluster epoch and log index, because a purge has erased some of them
     public record Response(
             long logIndex,

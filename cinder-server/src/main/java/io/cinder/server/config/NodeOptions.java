@@ -37,6 +37,14 @@ public final class NodeOptions extends ServerOptions {
                     "One directory on each disk for replicas, separated by commas; a relative path is under the data directory. Default: the data directory.")
     public List<Path> storageDirectories = new ArrayList<>();
 
+    @Option(
+            names = "--serve-purged-rows",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            description =
+                    "Serve replicas from before a purge, whose removed rows then return. Default: ${DEFAULT-VALUE}.")
+    public boolean servePurgedRows;
+
     /// Shorter than the 30 s that Kubernetes waits before it sends SIGKILL.
     @Option(
             names = "--drain-timeout-seconds",

@@ -12,6 +12,7 @@ import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LogPosition;
 import io.cinder.storage.log.LoggedSegment;
+import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import java.util.Comparator;
 import java.util.List;
@@ -61,7 +62,26 @@ record Checkpoint(
         }
     }
 
-    record ReplicaEntry(TabletId tabletId, TableId tableId, List<RowsetEntry> rowsets) {}
+    /// @param rowsetsBeforePurge separate from `rowsets`, so that release 0.2.0 does not serve them after a rollback
+    record ReplicaEntry(
+            TabletId tabletId, TableId tableId, List<RowsetEntry> rowsets, List<RowsetEntry> rowsetsBeforePurge) {
+        /// Returns lazy views of `rowsets`, which must be immutable.
+        static ReplicaEntry of(Replica replica, List<Rowset> rowsets) {
+            List<Rowset> current = rowsets;
+            List<Rowset> beforePurge = List.of();
+            if (replica.hasRowsetsBeforePurge()) {
+                current = rowsets.stream()
+                        .filter(rowset -> !rowset.predatesPurge())
+                        .toList();
+                beforePurge = rowsets.stream().filter(Rowset::predatesPurge).toList();
+            }
+            return new ReplicaEntry(
+                    replica.getTabletId(),
+                    replica.getTableId(),
+                    Lists.transform(current, RowsetEntry::of),
+                    Lists.transform(beforePurge, RowsetEntry::of));
+        }
+    }
 
     record RowsetEntry(long[] versionRanges, @Nullable TransactionId loadTransactionId, List<SegmentEntry> segments) {
         static RowsetEntry of(Rowset rowset) {

@@ -155,10 +155,7 @@ final class DiskCheckpointer {
         if (replica == null || rowsets.isEmpty()) {
             entries.remove(tabletId);
         } else {
-            entries.put(
-                    tabletId,
-                    new Checkpoint.ReplicaEntry(
-                            tabletId, replica.getTableId(), Lists.transform(rowsets, Checkpoint.RowsetEntry::of)));
+            entries.put(tabletId, Checkpoint.ReplicaEntry.of(replica, rowsets));
         }
     }
 

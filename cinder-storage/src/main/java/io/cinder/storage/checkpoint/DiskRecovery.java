@@ -71,6 +71,11 @@ record DiskRecovery(
             for (Checkpoint.RowsetEntry rowset : entry.rowsets()) {
                 findRowset(entry.tabletId(), rowset).ifPresent(found -> replicas.restoreRowset(replica, found));
             }
+            for (Checkpoint.RowsetEntry rowset : entry.rowsetsBeforePurge()) {
+                findRowset(entry.tabletId(), rowset)
+                        .ifPresent(found -> replicas.installRowset(
+                                replica, disk.servesPurgedRows() ? found : found.markPredatingPurge()));
+            }
         }
         restorePendingParts(pending);
         disk.getLog().start(pending::addSegment);

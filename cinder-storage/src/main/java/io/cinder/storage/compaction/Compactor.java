@@ -299,7 +299,7 @@ public final class Compactor {
             }
         }
         merge.writer().syncSegments();
-boolean isSmall = outputs.size() == 1 && outputs.getFirst().getSizeBytes() <= MAX_ANNOUNCED_BYTES;
+        boolean isSmall = outputs.size() == 1 && outputs.getFirst().getSizeBytes() <= MAX_ANNOUNCED_BYTES;
         return new MergeResult(
                 new Rowset(merge.versions(), null, outputs),
                 rowCount,

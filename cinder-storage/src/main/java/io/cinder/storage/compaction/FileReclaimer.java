@@ -195,7 +195,7 @@ public final class FileReclaimer {
             }
         }
         writer.syncSegments();
-return completions;
+        return completions;
     }
 
     /// The segments of one rowset, or one pending segment.

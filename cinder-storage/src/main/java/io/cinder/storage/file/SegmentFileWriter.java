@@ -1,12 +1,12 @@
 package io.cinder.storage.file;
 
 import io.cinder.storage.segment.Segment;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.cinder.storage.segment.SegmentOutput;
 import io.cinder.storage.segment.SegmentSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Writes a sequence of segments: small ones to the shared file, and each large one to a file of its own.
@@ -21,7 +21,7 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     private final SharedFileAppender sharedFileAppender;
     private final int maxSharedSegmentBytes;
     private final FileLease lease = new FileLease();
-private final Set<DataFile> unsyncedFiles = new LinkedHashSet<>();
+    private final Set<DataFile> unsyncedFiles = new LinkedHashSet<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DataFile dedicatedFile;
 
@@ -60,7 +60,10 @@ private final Set<DataFile> unsyncedFiles = new LinkedHashSet<>();
         if (dedicatedFile != null) {
             DataFile file = dedicatedFile;
             dedicatedFile = null;
-            file.appendUncached(buffer.flip()); buffer.clear(); unsyncedFiles.add(file); return StoredSegment.ofContents(file, 0, new StoredSegment(file, 0, file.getSizeBytes()));
+            file.appendUncached(buffer.flip());
+            buffer.clear();
+            unsyncedFiles.add(file);
+            return StoredSegment.ofContents(file, 0, new StoredSegment(file, 0, file.getSizeBytes()));
         }
         StoredSegment segment = appendToSharedFile(buffer.flip());
         buffer.clear();
@@ -85,8 +88,8 @@ private final Set<DataFile> unsyncedFiles = new LinkedHashSet<>();
     /// Writes the bytes of `source` as one segment.
     public StoredSegment copySegment(StoredSegment source) throws IOException {
         // A segment without a valid footer has no fingerprint, so this fails before it writes.
-Segment.open(source);
-long offset = 0;
+        Segment.open(source);
+        long offset = 0;
         for (; source.getSizeBytes() - offset > COPY_BUFFER_BYTES; offset += COPY_BUFFER_BYTES) {
             write(source.readRange(offset, COPY_BUFFER_BYTES));
         }
@@ -115,7 +118,7 @@ long offset = 0;
         StoredSegment range = sharedFileAppender.allocateSegment(bytes.remaining(), lease);
         SegmentSource contents = SegmentSource.of(bytes);
         range.getFile().writeRange(range.getFileOffset(), bytes);
-unsyncedFiles.add(range.getFile());
+        unsyncedFiles.add(range.getFile());
         return StoredSegment.ofContents(range.getFile(), range.getFileOffset(), contents);
     }
 }

@@ -76,7 +76,7 @@ final class PublishApplier implements PublishSubscriber.Applier {
         response.sharedVersions()
                 .forEach((tabletId, version) -> replicas.discardVersionsAfter(tabletId, version, epoch));
         if (!hasAssignments) {
-            replicas.discardPurgedRowsets(response.minCheckpointPositions());
+            replicas.maskPurgedRowsets(response.minCheckpointPositions());
             hasAssignments = true;
         }
         response.tables().forEach(replicas::updateTable);

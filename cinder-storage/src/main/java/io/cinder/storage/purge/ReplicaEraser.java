@@ -101,6 +101,6 @@ public record ReplicaEraser(
             }
         }
         writer.syncSegments();
-return outputs;
+        return outputs;
     }
 }

@@ -101,8 +101,10 @@ final class RowsetImporter {
                 segments.add(writer.finishSegment(bytes.duplicate()));
             }
         }
-        if (remote.loadTransactionId() == null) { writer.syncSegments(); }
-var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
+        if (remote.loadTransactionId() == null) {
+            writer.syncSegments();
+        }
+        var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
         return new ImportedRowset(
                 rowset,
                 rowset.readVersions(),
@@ -113,7 +115,8 @@ var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loa
     /// An unmerged rowset is not synced, because a read may wait for it. So it must not replace a late prepare.
     private void installRowset(Rowset rowset) {
         long version = rowset.getVersions().getMaxVersion();
-        if (rowset.getLoadTransactionId() == null || replica.getMissingVersions(version).contains(version)) {
+        if (rowset.getLoadTransactionId() == null
+                || replica.getMissingVersions(version).contains(version)) {
             replicas.installRowset(replica, rowset);
         }
     }

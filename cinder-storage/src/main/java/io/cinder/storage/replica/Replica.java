@@ -132,6 +132,10 @@ public final class Replica {
         return awaitedParts.get(transactionId);
     }
 
+    public boolean hasRowsetsBeforePurge() {
+        return !maskedRowsets.isEmpty() && maskedRowsets.getEntries().stream().anyMatch(Rowset::predatesPurge);
+    }
+
     boolean isMasked(Rowset rowset) {
         return maskedRowsets.containsEntry(rowset);
     }
@@ -206,6 +210,10 @@ public final class Replica {
 
     void maskRowsets(Predicate<Rowset> filter) {
         removeRowsets(filter).forEach(maskedRowsets::addEntry);
+    }
+
+    void maskRowsetsBeforePurge(Predicate<Rowset> filter) {
+        removeRowsets(filter).forEach(rowset -> maskedRowsets.addEntry(rowset.markPredatingPurge()));
     }
 
     void addMaskedRowset(Rowset rowset) {

@@ -148,9 +148,7 @@ public final class ReplicaStore {
         if (!replica.isRemoved()) {
             changeRowsets(
                     replica,
-                    segments.isAvailable(rowset)
-                            ? () -> replica.installRowset(rowset)
-                            : () -> replica.addMaskedRowset(rowset));
+                    isServable(rowset) ? () -> replica.installRowset(rowset) : () -> replica.addMaskedRowset(rowset));
         }
     }
 
@@ -162,8 +160,8 @@ public final class ReplicaStore {
     /// Turns the versions on failed disks and in deleted files into gaps.
     public void maskUnavailableRowsets(Collection<Replica> candidates) {
         for (Replica replica : candidates) {
-            if (!replica.getRowsets().stream().allMatch(segments::isAvailable)) {
-                changeRowsets(replica, () -> replica.maskRowsets(rowset -> !segments.isAvailable(rowset)));
+            if (!replica.getRowsets().stream().allMatch(this::isServable)) {
+                changeRowsets(replica, () -> replica.maskRowsets(rowset -> !isServable(rowset)));
             }
         }
     }
@@ -172,7 +170,7 @@ public final class ReplicaStore {
     public void unmaskRowsets(StorageDisk disk) {
         for (Replica replica : List.copyOf(replicasWithGaps)) {
             for (Rowset rowset : replica.listMaskedRowsets()) {
-                if (rowset.getDiskIndex() == disk.getIndex() && segments.isAvailable(rowset)) {
+                if (rowset.getDiskIndex() == disk.getIndex() && isServable(rowset)) {
                     restoreRowset(replica, rowset);
                 }
             }
@@ -196,15 +194,18 @@ public final class ReplicaStore {
         }
     }
 
-    /// Discards the recovered rowsets of each disk whose checkpoint precedes the position of their table.
-    public void discardPurgedRowsets(Map<TableId, Long> minCheckpointPositions) {
+    /// Masks the recovered rowsets of each disk whose checkpoint precedes the position of their table. They may be the
+    /// last copy of its other rows, so they stay until repair has replaced them.
+    public void maskPurgedRowsets(Map<TableId, Long> minCheckpointPositions) {
         for (Replica replica : replicas.values()) {
             long minPosition = minCheckpointPositions.getOrDefault(replica.getTableId(), 0L);
-            Predicate<Rowset> isOutdated = rowset -> segments.getDisk(rowset).getRecoveredPosition() < minPosition;
-            if (replica.getRetainedRowsets().stream().anyMatch(isOutdated)) {
-                LOG.warn("Discarding the rows of tabletId={} on a disk from before a purge", replica.getTabletId());
-                changeRowsets(replica, () -> replica.discardVersionsAfter(0, isOutdated));
-                maskUnavailableRowsets(List.of(replica));
+            Predicate<Rowset> isOutdated = rowset -> segments.getDisk(rowset).getRecoveredPosition() < minPosition
+                    && !segments.getDisk(rowset).servesPurgedRows();
+            if (replica.getRowsets().stream().anyMatch(isOutdated)) {
+                LOG.warn(
+                        "tabletId={} has rows on a disk from before a purge; they are kept, but not served",
+                        replica.getTabletId());
+                changeRowsets(replica, () -> replica.maskRowsetsBeforePurge(isOutdated));
             }
         }
     }
@@ -234,6 +235,10 @@ public final class ReplicaStore {
         replica.advancePublishedVersion(binding.version());
         replica.awaitPart(transactionId, binding);
         notifyListeners(replica);
+    }
+
+    private boolean isServable(Rowset rowset) {
+        return !rowset.predatesPurge() && segments.isAvailable(rowset);
     }
 
     private void changeRowsets(Replica replica, Runnable change) {

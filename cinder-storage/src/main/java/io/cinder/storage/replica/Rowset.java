@@ -22,9 +22,18 @@ public final class Rowset implements SegmentHolder {
     private final @Nullable TransactionId loadTransactionId;
     private final List<StoredSegment> segments;
     private final long sizeBytes;
+    private final boolean predatesPurge;
 
     /// @param loadTransactionId the transaction of unmerged segments, which hold one version; null for merged ones
     public Rowset(VersionSet versions, @Nullable TransactionId loadTransactionId, List<StoredSegment> segments) {
+        this(versions, loadTransactionId, segments, /* predatesPurge= */ false);
+    }
+
+    private Rowset(
+            VersionSet versions,
+            @Nullable TransactionId loadTransactionId,
+            List<StoredSegment> segments,
+            boolean predatesPurge) {
         checkArgument(!versions.isEmpty() && !segments.isEmpty(), "Empty rowset with versions=%s", versions);
         this.versions = versions;
         this.loadTransactionId = loadTransactionId;
@@ -34,6 +43,7 @@ public final class Rowset implements SegmentHolder {
             totalBytes += segment.getSizeBytes();
         }
         this.sizeBytes = totalBytes;
+        this.predatesPurge = predatesPurge;
     }
 
     public VersionSet getVersions() {
@@ -71,8 +81,19 @@ public final class Rowset implements SegmentHolder {
         return SegmentSelection.readVersions(openSegments());
     }
 
+    /// Returns whether it may hold rows that no removal hides any longer. Such a rowset stays masked.
+    public boolean predatesPurge() {
+        return predatesPurge;
+    }
+
+    public Rowset markPredatingPurge() {
+        return new Rowset(versions, loadTransactionId, segments, /* predatesPurge= */ true);
+    }
+
     Rowset withVersions(VersionSet visibleVersions) {
-        return visibleVersions.equals(versions) ? this : new Rowset(visibleVersions, loadTransactionId, segments);
+        return visibleVersions.equals(versions)
+                ? this
+                : new Rowset(visibleVersions, loadTransactionId, segments, predatesPurge);
     }
 
     private Segment readFooter(StoredSegment stored) {

@@ -119,7 +119,10 @@ public final class SnapshotReader implements ReplicaReader {
                     ErrorCode.VERSION_NOT_AVAILABLE,
                     prefix
                             + "requestedVersion=%d exceeds contiguousVersion=%d"
-                                    .formatted(read.version, replica.getContiguousVersion()));
+                                    .formatted(read.version, replica.getContiguousVersion())
+                            + (replica.hasRowsetsBeforePurge()
+                                    ? "; its disk is from before a purge, see the setting serve-purged-rows"
+                                    : ""));
         }
         read.result.completeExceptionally(failure);
     }

@@ -36,7 +36,7 @@ public final class SegmentStore {
         for (StorageDevice device : devices) {
             created.add(new StorageDisk(
                     created.size(),
-                    device.name(),
+                    device,
                     environment.withDisk(device.disk(), device.workers()),
                     config.divideLimits(devices.size()),
                     footers,

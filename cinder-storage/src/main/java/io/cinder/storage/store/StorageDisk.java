@@ -36,6 +36,7 @@ public final class StorageDisk {
 
     private final int index;
     private final String name;
+    private final boolean servesPurgedRows;
     private final Environment environment;
     private final DataDirectory directory;
     private final DiskMonitor monitor;
@@ -47,13 +48,14 @@ public final class StorageDisk {
 
     StorageDisk(
             int index,
-            String name,
+            StorageDevice device,
             Environment environment,
             FileConfig config,
             FooterCache footers,
             MemoryPool logQueuePool) {
         this.index = index;
-        this.name = name;
+        this.name = device.name();
+        this.servesPurgedRows = device.servesPurgedRows();
         this.environment = environment;
         directory = new DataDirectory(index, environment, config, footers);
         monitor = new DiskMonitor(name, environment);
@@ -110,6 +112,11 @@ public final class StorageDisk {
     /// Returns which of the [SnapshotPositions] the node had reached at the checkpoint with which it started.
     public long getRecoveredPosition() {
         return SnapshotPositions.computePosition(recoveredEpoch, recoveredIndex);
+    }
+
+    /// See [StorageDevice].
+    public boolean servesPurgedRows() {
+        return servesPurgedRows;
     }
 
     public SegmentFileWriter createWriter() {
