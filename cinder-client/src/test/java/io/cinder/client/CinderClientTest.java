@@ -113,6 +113,28 @@ class CinderClientTest {
     }
 
     @Test
+    void repeatsHeaderInEachBatch() {
+        responses.addAll(Collections.nCopies(3, SUCCESS));
+        var options = Map.of("Format", "csv_with_names", "skip_lines", "1");
+        try (var client = new CinderClient(config);
+                var writer =
+                        new BatchingWriter(client, new BatchingWriter.Config("retail", "sales", "day", 4, options))) {
+            List.of("title", "id", "1", "2").forEach(writer::writeRecord);
+            writer.flush();
+            List.of("title", "id", "3").forEach(writer::writeRecord);
+        }
+        assertThat(requests).containsExactly("day-1 title\nid\n1\n", "day-2 title\nid\n2\n", "day-3 title\nid\n3\n");
+    }
+
+    @Test
+    void refusesBatchOptionsThatContradictItsEncoding() {
+        Map.of("line_delimiter", ";", "encoding", "windows-1252")
+                .forEach((name, value) -> assertThatThrownBy(
+                                () -> new BatchingWriter.Config("retail", "sales", "day", 4, Map.of(name, value)))
+                        .hasMessageContaining(name));
+    }
+
+    @Test
     void batchKeepsItsPayloadAfterFailedFlush() {
         responses.addAll(List.of(OVERLOADED, DUPLICATE, SUCCESS, SUCCESS));
         try (var client = new CinderClient(config.withTimeouts(Duration.ofMinutes(1), Duration.ZERO));
