@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -62,8 +63,16 @@ public final class CinderClient implements AutoCloseable {
         Duration timeout =
                 config.attemptTimeout().plusSeconds(push.body().contentLength() / MIN_UPLOAD_BYTES_PER_SECOND);
         HttpRequest.Builder request = createRequest().timeout(timeout).PUT(push.body());
-        push.options().forEach(request::header);
-        return sendWithRetries(path, request, ResponseParser::parsePushResult, ClientException::isRetryable);
+        var query = new StringJoiner("&", "?", "").setEmptyValue("");
+        push.options().forEach((name, value) -> {
+            if (isPlainHeaderValue(value)) {
+                request.header(name, value);
+            } else {
+                request.header(name, encodeComponent(value));
+                query.add("encoded_header=" + encodeComponent(name));
+            }
+        });
+        return sendWithRetries(path + query, request, ResponseParser::parsePushResult, ClientException::isRetryable);
     }
 
     /// Returns `VISIBLE` for a committed label, and otherwise a state such as `PREPARE` or `UNKNOWN`.
@@ -158,6 +167,11 @@ public final class CinderClient implements AutoCloseable {
                 response.cancel(true);
             }
         }
+    }
+
+    /// The JDK's client trims a header value, and replaces or refuses all but printable ASCII characters.
+    private static boolean isPlainHeaderValue(String value) {
+        return value.equals(value.strip()) && value.chars().allMatch(character -> character >= ' ' && character <= '~');
     }
 
     private static String encodeComponent(String text) {

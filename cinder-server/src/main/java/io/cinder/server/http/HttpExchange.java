@@ -79,6 +79,10 @@ public final class HttpExchange {
         return Optional.ofNullable(target.parameters().get(name)).map(List::getLast);
     }
 
+    public List<String> getQueryParameterValues(String name) {
+        return target.parameters().getOrDefault(name, List.of());
+    }
+
     public Set<String> getQueryParameterNames() {
         return target.parameters().keySet();
     }

@@ -1,7 +1,15 @@
 package io.cinder.server.push;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
 import io.cinder.load.pipeline.InputQueue;
@@ -16,7 +24,9 @@ import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.history.RejectedRowLog;
 import io.cinder.server.http.HttpExchange;
+import java.net.URLDecoder;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +35,10 @@ import java.util.function.Function;
 
 /// Turns HTTP requests into pushes, for every endpoint that takes rows. Thread-safe.
 public final class HttpPushes {
+    /// Names a header whose value is URL-encoded. It is a query parameter, so that a node which cannot decode the
+    /// value refuses the request.
+    static final String ENCODED_HEADER_PARAMETER = "encoded_header";
+
     /// Gateways use few sets of options. With headers of the largest size, this takes about 20 MB.
     private static final int MAX_CACHED_OPTIONS_COUNT = 64;
 
@@ -55,7 +69,27 @@ public final class HttpPushes {
                 tableName,
                 Label.parse(label),
                 account.name(),
-                parseOptions(exchange.getHeaders(), dialect));
+                parseOptions(decodeHeaders(exchange), dialect));
+    }
+
+    private static Map<String, String> decodeHeaders(HttpExchange exchange) {
+        Map<String, String> headers = exchange.getHeaders();
+        for (String name : exchange.getQueryParameterValues(ENCODED_HEADER_PARAMETER)) {
+            exchange.findHeader(name)
+                    .ifPresent(value -> headers.put(name.toLowerCase(Locale.ROOT), decodeHeader(name, value)));
+        }
+        return headers;
+    }
+
+    private static String decodeHeader(String name, String value) {
+        try {
+            byte[] bytes = URLDecoder.decode(value, ISO_8859_1).getBytes(ISO_8859_1);
+            checkArgument(CharMatcher.ascii().matchesAllOf(value) && Utf8.isWellFormed(bytes));
+            return new String(bytes, UTF_8);
+        } catch (IllegalArgumentException failure) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION, "Header %s is not URL-encoded UTF-8".formatted(name), failure);
+        }
     }
 
     private PushOptions parseOptions(Map<String, String> headers, InputDialect dialect) {

@@ -51,7 +51,7 @@ public final class PushRoutes {
         String databaseName = exchange.getPathParameter("database");
         String tableName = exchange.getPathParameter("table");
         exchange.getAccount().checkPrivilege(Privilege.LOAD, databaseName, tableName);
-        RequestChecks.checkQueryParameters(exchange);
+        RequestChecks.checkQueryParameters(exchange, HttpPushes.ENCODED_HEADER_PARAMETER);
         RequestChecks.checkBodyFraming(exchange);
         exchange.findHeader(TWO_PHASE_HEADER).ifPresent(PushRoutes::checkTwoPhaseValue);
         Optional<Label> statedLabel = findLabel(exchange, dialect).map(Label::parse);

@@ -131,6 +131,16 @@ class LoadAndSqlCommandTest {
     }
 
     @Test
+    void optionValuesReachTheNodeUnchanged() throws IOException {
+        String file = writeFile("items.csv", "1 | Köln\u00012 | Bonn\u00013 | 東京+%41\u0001");
+        CommandOutput output = loadFiles(
+                "--option=where=name IN ('Köln', '東京+%41')",
+                "--option=column_separator= | ", "--option=line_delimiter=\u0001", file);
+        assertThat(output.text()).contains("1 loaded");
+        assertThat(queryItems()).containsExactly("1|Köln", "3|東京+%41");
+    }
+
+    @Test
     void scriptKeepsDatabaseAndStopsAtFirstError() {
         CommandOutput output = runCommand(
                 "sql",
