@@ -11,6 +11,7 @@ import io.cinder.cli.command.CoordinatorCommand;
 import io.cinder.cli.command.CredentialsCommand;
 import io.cinder.cli.command.DemoCommand;
 import io.cinder.cli.command.LoadCommand;
+import io.cinder.cli.command.LocaleText;
 import io.cinder.cli.command.NodeCommand;
 import io.cinder.cli.command.SqlCommand;
 import io.cinder.client.ClientException;
@@ -75,7 +76,18 @@ public final class Main {
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, Quantities::parseDuration)
+                .setExecutionStrategy(Main::executeCommand)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> reportFailure(failure, commandLine));
+    }
+
+    private static int executeCommand(CommandLine.ParseResult parsed) {
+        try {
+            parsed.originalArgs().forEach(LocaleText::checkDecoded);
+        } catch (IllegalArgumentException failure) {
+            parsed.commandSpec().commandLine().getErr().println("Error: " + failure.getMessage());
+            return CommandLine.ExitCode.USAGE;
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     /// Prints an expected failure as one message. Any other is a bug, and keeps its stack trace.

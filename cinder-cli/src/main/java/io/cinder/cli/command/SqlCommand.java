@@ -86,8 +86,11 @@ public final class SqlCommand extends BaseCommand {
         String line;
         while ((line = console.readLine(splitter.isWithinStatement() ? "     -> " : "cinder> ")) != null) {
             try {
-                splitter.addLine(line).forEach(sql -> runStatement(client, sql));
-            } catch (ClientException failure) {
+                splitter.addLine(line).forEach(sql -> {
+                    LocaleText.checkDecoded(sql);
+                    runStatement(client, sql);
+                });
+            } catch (ClientException | IllegalArgumentException failure) {
                 getErrorOutput().println("Error: " + failure.getMessage());
             }
         }
