@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /// The value encodings of the binary protocol, which prepared statements use for parameters and rows.
@@ -60,8 +61,8 @@ final class BinaryValues {
             case LONGLONG -> unsigned ? UnsignedLong.fromLongBits(payload.readLongLE()) : payload.readLongLE();
             case FLOAT -> payload.readFloatLE();
             case DOUBLE -> payload.readDoubleLE();
-            case DATE -> readDateTime(payload).toLocalDate();
-            case DATETIME, TIMESTAMP -> readDateTime(payload);
+            case DATE -> readDateTime(readFields(payload)).toLocalDate();
+            case DATETIME, TIMESTAMP -> readDateTimeWithOffset(readFields(payload));
             case DECIMAL, NEWDECIMAL -> parseDecimal(readText(payload));
             case VARCHAR, VAR_STRING, STRING, JSON, TINY_BLOB, MEDIUM_BLOB, LONG_BLOB, BLOB -> readText(payload);
         };
@@ -78,9 +79,20 @@ final class BinaryValues {
         return value;
     }
 
+    private static ByteBuf readFields(ByteBuf payload) {
+        return payload.readSlice(payload.readUnsignedByte());
+    }
+
+    /// A value with a UTC offset in minutes becomes the text that a client of the text protocol sends for it.
+    private static Object readDateTimeWithOffset(ByteBuf fields) {
+        LocalDateTime dateTime = readDateTime(fields);
+        return fields.isReadable()
+                ? Values.formatValue(dateTime) + ZoneOffset.ofTotalSeconds(fields.readShortLE() * 60)
+                : dateTime;
+    }
+
     /// The encoding omits trailing fields that are zero.
-    private static LocalDateTime readDateTime(ByteBuf payload) {
-        ByteBuf fields = payload.readSlice(payload.readUnsignedByte());
+    private static LocalDateTime readDateTime(ByteBuf fields) {
         LocalDate date = LocalDate.of(fields.readUnsignedShortLE(), fields.readByte(), fields.readByte());
         LocalTime time = fields.isReadable()
                 ? LocalTime.of(fields.readByte(), fields.readByte(), fields.readByte())

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// The command phase of an authenticated connection, on that connection's thread.
 final class MysqlCommandLoop {
@@ -174,7 +175,9 @@ final class MysqlCommandLoop {
         }
         List<ResultColumn> columns = probe.isPresent() ? describeColumns(probe.get()) : List.of();
         responses.writePrepareResponse(
-                preparedStatements.addStatement(template), template.getParameterCount(), columns);
+                preparedStatements.addStatement(template, session.getDatabaseName()),
+                template.getParameterCount(),
+                columns);
     }
 
     /// Never returns an empty list: Connector/J requests a cursor only for a statement with columns, and with
@@ -195,7 +198,8 @@ final class MysqlCommandLoop {
         boolean requestsCursor = (request.readUnsignedByte() & CURSOR_TYPE_READ_ONLY) != 0;
         request.skipBytes(Integer.BYTES); // iteration count
         cursors.closeCursor(statementId);
-        executeSql(preparedStatements.bindStatement(statementId, request), result -> {
+        String sql = preparedStatements.bindStatement(statementId, request);
+        executeSql(preparedStatements.getDatabaseName(statementId), sql, result -> {
             if (requestsCursor && result instanceof StatementResult.Rows rows) {
                 cursors.openCursor(statementId, rows);
             } else {
@@ -205,12 +209,14 @@ final class MysqlCommandLoop {
     }
 
     private void executeSql(String sql, RowFormat format) throws IOException {
-        executeSql(sql, result -> responses.writeResult(result, format));
+        executeSql(session.getDatabaseName(), sql, result -> responses.writeResult(result, format));
     }
 
-    private void executeSql(String sql, StatementService.ResultWriter writer) throws IOException {
+    private void executeSql(@Nullable String databaseName, String sql, StatementService.ResultWriter writer)
+            throws IOException {
         characterSet.checkStatement(sql);
-        statements.executeStatement(session, sql, result -> writer.writeResult(characterSet.restrictResult(result)));
+        statements.executeStatement(
+                session, databaseName, sql, result -> writer.writeResult(characterSet.restrictResult(result)));
     }
 
     private void useDatabase(String databaseName) throws IOException {

@@ -34,6 +34,7 @@ final class PreparedStatements {
 
     private static final class Statement {
         final StatementTemplate template;
+        final @Nullable String databaseName;
         /// Clients send the types with the first execution, and again only when they change.
         final int[] parameterTypes;
 
@@ -42,7 +43,8 @@ final class PreparedStatements {
         @Nullable
         CinderException longDataError;
 
-        Statement(StatementTemplate template) {
+        Statement(StatementTemplate template, @Nullable String databaseName) {
+            this.databaseName = databaseName;
             this.template = template;
             this.parameterTypes = new int[template.getParameterCount()];
         }
@@ -53,12 +55,12 @@ final class PreparedStatements {
     }
 
     /// Returns the statement ID.
-    int addStatement(StatementTemplate template) {
+    int addStatement(StatementTemplate template, @Nullable String databaseName) {
         if (statements.size() >= MAX_STATEMENT_COUNT || template.getParameterCount() > MAX_PARAMETER_COUNT) {
             throw createLimitError();
         }
         setRetainedBytes(retainedBytes + getSizeBytes(template));
-        statements.put(++lastStatementId, new Statement(template));
+        statements.put(++lastStatementId, new Statement(template, databaseName));
         return lastStatementId;
     }
 
@@ -129,6 +131,12 @@ final class PreparedStatements {
             }
         }
         return values;
+    }
+
+    /// Returns the database that was current when the statement was prepared.
+    @Nullable
+    String getDatabaseName(int statementId) {
+        return getStatement(statementId).databaseName;
     }
 
     void resetStatement(int statementId) {

@@ -119,18 +119,19 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         var cancellation = new QueryCancellation();
         context.addCancelListener(cancellation::cancel);
         return new QuerySession(
-                context.getSession().getDatabaseName(),
+                context.getDatabaseName(),
                 context.getAccount().name(),
                 variables.getTimeZone(),
                 variables.getFixedReplicaNumber(),
                 context.getRemainingTime(),
                 accessCheck,
-                new SessionResolver(context.getSession()),
+                new SessionResolver(context.getSession(), context.getDatabaseName()),
                 cancellation,
                 storesResult);
     }
 
-    private record SessionResolver(Session session) implements SessionValues {
+    private record SessionResolver(
+            Session session, @Nullable String databaseName) implements SessionValues {
         @Override
         public Constant getVariable(String name) {
             return Constant.of(session.getVariables().getValue(name));
@@ -140,7 +141,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         public Optional<Constant> findFunctionResult(String name) {
             return switch (name) {
                 case "connection_id" -> Optional.of(Constant.of((long) session.getId()));
-                case "database", "schema" -> Optional.of(Constant.of(session.getDatabaseName(), DataType.STRING));
+                case "database", "schema" -> Optional.of(Constant.of(databaseName, DataType.STRING));
                 case "user", "current_user", "session_user" ->
                     Optional.of(Constant.of(session.getLoginAccount().name() + "@%"));
                 case "version" -> Optional.of(getVariable("version"));

@@ -158,7 +158,7 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
         if (show.table() != null) {
             return List.of(VisibleRelation.readRelation(show.table(), context));
         }
-        String databaseName = context.getSession().getDatabaseName();
+        String databaseName = context.getDatabaseName();
         return databaseName == null
                 ? VisibleTable.listTables(context.readCatalog(), context.getAccount())
                 : listTables(databaseName, context).stream()

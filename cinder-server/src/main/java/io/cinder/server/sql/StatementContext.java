@@ -42,6 +42,7 @@ public final class StatementContext {
 
     private final NodeContext node;
     private final Session session;
+    private final @Nullable String databaseName;
     private final long deadlineNanos;
     private final CompletableFuture<CinderException> cancellation = new CompletableFuture<>();
     private final List<Runnable> cleanupActions = new ArrayList<>();
@@ -53,7 +54,8 @@ public final class StatementContext {
     private boolean changeRequested;
     private volatile @Nullable QueryResult lastQuery;
 
-    StatementContext(NodeContext node, Session session, String sql) {
+    StatementContext(NodeContext node, Session session, @Nullable String databaseName, String sql) {
+        this.databaseName = databaseName;
         this.node = node;
         this.session = session;
         this.sql = sql;
@@ -65,6 +67,12 @@ public final class StatementContext {
 
     public Session getSession() {
         return session;
+    }
+
+    /// Returns the current database, which for a prepared statement is that of its preparation.
+    @Nullable
+    String getDatabaseName() {
+        return databaseName;
     }
 
     /// Returns the user with its current grants.
@@ -237,7 +245,7 @@ public final class StatementContext {
 
     /// Returns `statedName`, or the current database if it is null.
     public String resolveDatabaseName(@Nullable String statedName) {
-        String name = statedName == null ? session.getDatabaseName() : statedName;
+        String name = statedName == null ? databaseName : statedName;
         if (name == null) {
             throw new CinderException(
                     ErrorCode.INVALID_QUERY,

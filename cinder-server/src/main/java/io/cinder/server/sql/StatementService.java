@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,12 +88,18 @@ public final class StatementService {
     ///
     /// @throws CinderException if the statement fails, possibly after `writer` has received some rows
     public void executeStatement(Session session, String sql, ResultWriter writer) throws IOException {
-        runStatement(new StatementContext(node, session, sql), writer);
+        executeStatement(session, session.getDatabaseName(), sql, writer);
+    }
+
+    /// Runs `sql` with `databaseName` in place of the session's current database.
+    public void executeStatement(Session session, @Nullable String databaseName, String sql, ResultWriter writer)
+            throws IOException {
+        runStatement(new StatementContext(node, session, databaseName, sql), writer);
     }
 
     /// Returns the result columns of `sql`, which must be a query or a listing. A query is only planned.
     public List<ResultColumn> describeColumns(Session session, String sql) throws IOException {
-        var context = new StatementContext(node, session, sql);
+        var context = new StatementContext(node, session, session.getDatabaseName(), sql);
         context.requestColumnsOnly();
         List<ResultColumn> columns = new ArrayList<>();
         runStatement(context, result -> columns.addAll(((StatementResult.Rows) result).columns()));

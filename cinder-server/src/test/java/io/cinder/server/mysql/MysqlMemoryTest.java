@@ -70,13 +70,13 @@ class MysqlMemoryTest {
         var template = new StatementTemplate("x".repeat(STATEMENT_BYTES - PreparedStatements.STATEMENT_OVERHEAD_BYTES));
         var first = new PreparedStatements(budget.openReservation());
         var second = new PreparedStatements(budget.openReservation());
-        int statementId = first.addStatement(template);
-        assertOverloaded(() -> second.addStatement(template));
+        int statementId = first.addStatement(template, null);
+        assertOverloaded(() -> second.addStatement(template, null));
         first.closeStatement(statementId);
-        assertThat(second.addStatement(template)).isEqualTo(1);
-        assertOverloaded(() -> first.addStatement(template));
+        assertThat(second.addStatement(template, null)).isEqualTo(1);
+        assertOverloaded(() -> first.addStatement(template, null));
         second.closeAllStatements();
-        assertThat(first.addStatement(template)).isEqualTo(2);
+        assertThat(first.addStatement(template, null)).isEqualTo(2);
     }
 
     private static void assertOverloaded(ThrowingCallable action) {

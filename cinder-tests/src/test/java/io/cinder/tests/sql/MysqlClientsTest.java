@@ -346,6 +346,23 @@ class MysqlClientsTest {
     }
 
     @Test
+    void preparedStatementKeepsItsDatabaseAfterUse() throws SQLException {
+        String otherDatabase =
+                cluster.createDatabase("CREATE TABLE samples (id INT)", "INSERT INTO samples VALUES (1)");
+        try (Connection connection = JdbcDriver.MARIADB_BINARY.connect(cluster, database);
+                PreparedStatement delete = connection.prepareStatement("DELETE FROM samples WHERE id = ?")) {
+            delete.setInt(1, 0);
+            delete.execute();
+            connection.setCatalog(otherDatabase);
+            delete.setInt(1, 1);
+            delete.execute();
+            assertThat(JdbcDriver.queryColumn(connection, "SELECT id FROM samples"))
+                    .containsExactly("1");
+        }
+        assertThat(cluster.queryRows(database, "SELECT id FROM samples")).containsExactly("2");
+    }
+
+    @Test
     void pythonDriverGetsTypedValues() throws IOException {
         // Debian installs python3-pymysql for this interpreter, which may not be the first on the PATH.
         NativeTool python = NativeTool.requireTool("/usr/bin/python3");
