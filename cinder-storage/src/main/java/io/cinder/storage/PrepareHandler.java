@@ -78,7 +78,7 @@ final class PrepareHandler {
     }
 
     CompletableFuture<Prepare.Response> handlePrepare(Prepare request) {
-        Set<TabletId> refusedTabletIds = findTabletsOverLimit(request);
+        Set<TabletId> refusedTabletIds = findRefusedTablets(request);
         Map<StorageDisk, DiskWrite> writes = divideRequest(request, refusedTabletIds);
         List<CompletableFuture<Void>> results = new ArrayList<>();
         writes.forEach((disk, write) -> results.add(storeSegments(request.transactionId(), disk, write)));
@@ -104,11 +104,14 @@ final class PrepareHandler {
                         deferredTabletIds)));
     }
 
-    private Set<TabletId> findTabletsOverLimit(Prepare request) {
+    private Set<TabletId> findRefusedTablets(Prepare request) {
         Set<TabletId> tabletIds = new LinkedHashSet<>();
         for (Prepare.PendingSegment segment : request.segments()) {
             Replica replica = replicas.findReplica(segment.tabletId());
-            if (replica != null && compactor.isOverLimit(replica)) {
+            if (replica != null
+                    && (compactor.isOverLimit(replica)
+                            || replicas.getPurgeFence()
+                                    .hasPurgedTransaction(replica.getTableId(), request.transactionId()))) {
                 tabletIds.add(segment.tabletId());
             }
         }

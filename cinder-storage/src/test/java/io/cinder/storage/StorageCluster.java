@@ -13,6 +13,7 @@ import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.storage.file.FileConfig;
@@ -195,6 +196,10 @@ final class StorageCluster {
 
     CompletableFuture<Prepare.Response> sendPrepare(int nodeIndex, Prepare request) {
         return loader.getRpc().call(getNode(nodeIndex).getAddress(), request, TIMEOUT);
+    }
+
+    <R> R callNode(int nodeIndex, Request<R> request) {
+        return simulation.await(loader.getRpc().call(getNode(nodeIndex).getAddress(), request, TIMEOUT));
     }
 
     void prepareLoad(Load load, int... nodeIndexes) {

@@ -1,5 +1,7 @@
 package io.cinder.storage.purge;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.correction.PollPurgePass;
@@ -14,6 +16,7 @@ import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,10 @@ public final class PurgeService {
         Phase phase = Phase.STARTING;
         CompletableFuture<?> step = CompletableFuture.allOf();
         boolean hasErasedRows;
+
+        /// The published version of each replica that had a gap when the pass started.
+        @Nullable
+        Map<Replica, Long> requiredVersions;
     }
 
     private final int epoch;
@@ -97,6 +104,9 @@ public final class PurgeService {
 
     private @Nullable String startPass(Pass pass, PollPurgePass request) {
         String obstacle = findUncheckableData(request.scope());
+        if (obstacle == null) {
+            obstacle = findEarlierGap(pass, request.scope());
+        }
         if (obstacle == null && request.onlyCheckpoints()) {
             pass.phase = Phase.FINISHED;
             pass.step = checkpointer.recordAppliedIndex();
@@ -109,6 +119,23 @@ public final class PurgeService {
             }
         }
         return obstacle;
+    }
+
+    /// A late prepare could fill such a gap with removed rows. Later gaps do not count, because loads continue.
+    private @Nullable String findEarlierGap(Pass pass, ReadPurgeScope.Scope scope) {
+        if (pass.requiredVersions == null) {
+            pass.requiredVersions = Maps.toMap(
+                    Collections2.filter(
+                            replicas.getReplicasWithGaps(),
+                            replica -> replica.getTableId().equals(scope.tableId())),
+                    Replica::getPublishedVersion);
+        }
+        return pass.requiredVersions.entrySet().stream()
+                .filter(entry ->
+                        !entry.getKey().isRemoved() && entry.getKey().getContiguousVersion() < entry.getValue())
+                .findFirst()
+                .map(entry -> "repairing tabletId=" + entry.getKey().getTabletId())
+                .orElse(null);
     }
 
     /// Nothing records whose rows the unused bytes of a file held, so this covers all tables.
@@ -145,6 +172,7 @@ public final class PurgeService {
             return "another purge is running";
         }
         pass.phase = Phase.FINISHED;
+        replicas.getPurgeFence().advanceGeneration(scope.tableId(), scope.closedTransactions());
         for (Replica replica : List.copyOf(replicas.getReplicas())) {
             if (replica.getTableId().equals(scope.tableId())) {
                 pass.step = pass.step

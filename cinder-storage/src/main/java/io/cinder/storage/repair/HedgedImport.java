@@ -127,6 +127,7 @@ final class HedgedImport implements CopyControl {
     }
 
     private CompletableFuture<Long> importFromAnyPeer() {
+        Runnable purgeCheck = replicas.getPurgeFence().createGenerationCheck(replica.getTableId());
         CompletableFuture<Optional<FetchVersions.Response>> call = peers.callAnyPeer(
                 unusedNodeIds,
                 request,
@@ -135,10 +136,10 @@ final class HedgedImport implements CopyControl {
         awaitedResponse = call;
         return call.thenCompose(response -> response.isEmpty() || result.isDone()
                 ? CompletableFuture.completedFuture(0L)
-                : importResponse(response.get()));
+                : importResponse(response.get(), purgeCheck));
     }
 
-    private CompletableFuture<Long> importResponse(FetchVersions.Response response) {
+    private CompletableFuture<Long> importResponse(FetchVersions.Response response, Runnable purgeCheck) {
         NodeId sourceId = response.source().nodeId();
         if (!unusedNodeIds.remove(sourceId)) {
             // Another attempt already copies from this peer.
@@ -151,6 +152,7 @@ final class HedgedImport implements CopyControl {
                 .trackImport(
                         sourceId,
                         unusedNodeIds,
-                        new RowsetImporter(replicas, peers, replica, response, workClass, this).importRowsets());
+                        new RowsetImporter(replicas, peers, replica, response, workClass, this, purgeCheck)
+                                .importRowsets());
     }
 }

@@ -72,7 +72,7 @@ public final class MergeExchange implements MergeListener {
                         merged.getVersions().toArray(),
                         merged.getSegmentCount(),
                         merged.getSizeBytes(),
-                        segmentBytes));
+                        acceptsInlineBytes(replica) ? segmentBytes : null));
     }
 
     /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
@@ -80,6 +80,11 @@ public final class MergeExchange implements MergeListener {
         // A queued announcement holds no segment, which bounds the memory of the queue.
         announcements.add(runningCount < maxConcurrentCount ? announcement : announcement.withoutSegmentBytes());
         dispatchFetches();
+    }
+
+    /// An announcement can arrive after any delay, so its segment may be older than a purge.
+    private boolean acceptsInlineBytes(Replica replica) {
+        return !replicas.getPurgeFence().hasPurgedTable(replica.getTableId());
     }
 
     private void sendToPeers(Replica replica, Message message) {
@@ -111,9 +116,12 @@ public final class MergeExchange implements MergeListener {
             return;
         }
         runningCount++;
-        CompletableFuture<Long> imported = requestRowsets(announcement)
-                .thenCompose(response ->
-                        new RowsetImporter(replicas, peers, replica, response, WorkClass.COPY).importRowsets());
+        Runnable purgeCheck = replicas.getPurgeFence().createGenerationCheck(replica.getTableId());
+        CompletableFuture<Long> imported = requestRowsets(
+                        acceptsInlineBytes(replica) ? announcement : announcement.withoutSegmentBytes())
+                .thenCompose(response -> new RowsetImporter(
+                                replicas, peers, replica, response, WorkClass.COPY, CopyControl.UNLIMITED, purgeCheck)
+                        .importRowsets());
         Futures.addCallback(imported, context.environment().scheduler(), _ -> finishFetch(), failure -> {
             finishFetch();
             LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());

@@ -40,23 +40,18 @@ final class RowsetImporter {
     private final StorageDisk disk;
     private final SegmentFileWriter writer;
     private final SegmentCopier copier;
+    private final Runnable purgeCheck;
 
-    RowsetImporter(
-            ReplicaStore replicas,
-            PeerClient peers,
-            Replica replica,
-            FetchVersions.Response response,
-            WorkClass workClass) {
-        this(replicas, peers, replica, response, workClass, CopyControl.UNLIMITED);
-    }
-
+    /// @param purgeCheck from [PurgeFence#createGenerationCheck], before the request for `response`
     RowsetImporter(
             ReplicaStore replicas,
             PeerClient peers,
             Replica replica,
             FetchVersions.Response response,
             WorkClass workClass,
-            CopyControl control) {
+            CopyControl control,
+            Runnable purgeCheck) {
+        this.purgeCheck = purgeCheck;
         this.replicas = replicas;
         this.replica = replica;
         this.response = response;
@@ -82,11 +77,14 @@ final class RowsetImporter {
         for (RemoteSegment segment : remote.segments()) {
             if (segment instanceof SegmentLocation location) {
                 var request = new ReadSegmentRange(response.source(), replica.getTabletId(), null, location);
-                copied = copied.thenCompose(_ -> copier.copySegment(request)).thenAccept(segments::add);
+                copied = copied.thenCompose(_ -> copier.copySegment(request, purgeCheck))
+                        .thenAccept(segments::add);
             }
         }
-        return copied.thenCompose(_ -> disk.submitTask(workClass, () -> completeRowset(remote, segments)))
+        return copied.thenRun(purgeCheck)
+                .thenCompose(_ -> disk.submitTask(workClass, () -> completeRowset(remote, segments)))
                 .thenApply(imported -> {
+                    purgeCheck.run();
                     imported.versions().forEach(version -> checkAgainstCommit(version, imported.hasErasedRows()));
                     installRowset(imported.rowset());
                     return imported.rowset();

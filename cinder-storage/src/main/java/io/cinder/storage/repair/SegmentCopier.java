@@ -41,7 +41,12 @@ public final class SegmentCopier {
 
     /// Copies and verifies the segment whose first range `request` names.
     public CompletableFuture<StoredSegment> copySegment(ReadSegmentRange request) {
-        var copy = new Copy(request);
+        return copySegment(request, () -> {});
+    }
+
+    /// @param writeCheck runs before each write, and throws to end the copy
+    CompletableFuture<StoredSegment> copySegment(ReadSegmentRange request, Runnable writeCheck) {
+        var copy = new Copy(request, writeCheck);
         return copy.copyRemainingRanges().whenComplete((_, failure) -> {
             copy.readAhead.forEach(_ -> peers.releaseReadAhead());
             if (failure != null && CinderException.from(failure).getCode() == ErrorCode.CORRUPT_DATA) {
@@ -53,12 +58,14 @@ public final class SegmentCopier {
 
     private final class Copy {
         private final ReadSegmentRange request;
+        private final Runnable writeCheck;
         private final StreamVerifier verifier = new StreamVerifier();
         /// The responses for the ranges from `receivedBytes` on.
         private final Queue<CompletableFuture<ReadSegmentRange.Response>> readAhead = new ArrayDeque<>();
         private long receivedBytes;
 
-        Copy(ReadSegmentRange request) {
+        Copy(ReadSegmentRange request, Runnable writeCheck) {
+            this.writeCheck = writeCheck;
             this.request = request;
         }
 
@@ -74,6 +81,7 @@ public final class SegmentCopier {
         }
 
         private CompletableFuture<StoredSegment> storeRange(ReadSegmentRange.Response range) {
+            writeCheck.run();
             ByteBuffer bytes = range.bytes().duplicate();
             receivedBytes += bytes.remaining();
             CompletableFuture<Void> delay = control.chargeBytes(bytes.remaining(), range.delay());

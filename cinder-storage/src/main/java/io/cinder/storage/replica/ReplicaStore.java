@@ -42,6 +42,7 @@ public final class ReplicaStore {
     private final Set<Replica> replicasWithGaps = new LinkedHashSet<>();
     private final List<Consumer<Replica>> listeners = new ArrayList<>();
     private final SortedMultiset<Integer> segmentCounts = TreeMultiset.create();
+    private final PurgeFence purgeFence = new PurgeFence();
     private long totalSegmentCount;
     private long emptyAssignmentCount;
     private long corruptRowsetCount;
@@ -65,6 +66,10 @@ public final class ReplicaStore {
 
     public Collection<Replica> getReplicasWithGaps() {
         return Collections.unmodifiableCollection(replicasWithGaps);
+    }
+
+    public PurgeFence getPurgeFence() {
+        return purgeFence;
     }
 
     public long getTotalSegmentCount() {
@@ -197,6 +202,7 @@ public final class ReplicaStore {
     /// Masks the recovered rowsets of each disk whose checkpoint precedes the position of their table. They may be the
     /// last copy of its other rows, so they stay until repair has replaced them.
     public void maskPurgedRowsets(Map<TableId, Long> minCheckpointPositions) {
+        purgeFence.addPurgedTables(minCheckpointPositions.keySet());
         for (Replica replica : replicas.values()) {
             long minPosition = minCheckpointPositions.getOrDefault(replica.getTableId(), 0L);
             Predicate<Rowset> isOutdated = rowset -> segments.getDisk(rowset).getRecoveredPosition() < minPosition

@@ -1,0 +1,133 @@
+package io.cinder.storage;
+
+import static io.cinder.storage.StorageCluster.ALL_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.id.TableId;
+import io.cinder.protocol.correction.PollPurgePass;
+import io.cinder.protocol.correction.ReadPurgeScope;
+import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.transport.Address;
+import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.testkit.Frame;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Purges all rows while some of them are in transit between nodes.
+class PurgeInTransitTest {
+    private final StorageCluster cluster = new StorageCluster(35, StorageCluster.SMALL_CONFIG, 1);
+    private final Simulation simulation = cluster.simulation;
+    private final List<Frame> delayedFrames = new ArrayList<>();
+    private long passId;
+
+    @BeforeEach
+    void removeAllRowsInPurges() {
+        for (int nodeIndex : ALL_NODES) {
+            cluster.getService(nodeIndex).servePurges((segment, _) -> {
+                var rows = new BitSet();
+                rows.set(0, (int) segment.getRowCount());
+                return rows.isEmpty() ? Map.of() : Map.of(0, rows);
+            });
+        }
+    }
+
+    @Test
+    void erasesRowsOfLateRepair() {
+        cluster.runLoads(1, 10, 1, 2);
+        delayFramesBetweenNodes(
+                frame -> frame.destination().equals(cluster.getNode(0).getAddress()));
+        simulation.runUntil(() -> !delayedFrames.isEmpty());
+
+        assertPurgeLeavesNoRows(this::deliverFrames);
+    }
+
+    @Test
+    void erasesRowsOfLatePrepare() {
+        StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 10);
+        cluster.prepareLoad(load, 1, 2);
+        cluster.commitLoad(load);
+        delayFramesBetweenNodes(_ -> true);
+        simulation.runFor(Duration.ofSeconds(1));
+        Prepare prepare = load.createLastPrepare(load.segments());
+
+        assertPurgeLeavesNoRows(() -> cluster.callNode(0, prepare));
+        assertThat(cluster.callNode(0, prepare).refusedTabletIds()).containsExactly(StorageCluster.TABLET);
+    }
+
+    /// After an earlier purge, peers fetch a merge instead of getting it with the announcement.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasesRowsOfLateMerge(boolean hasEarlierPurge) {
+        if (hasEarlierPurge) {
+            assertThat(runPass(0)).isTrue();
+        }
+        delayFramesBetweenNodes(frame -> frame.bytes().length > 400);
+        cluster.runLoads(5, 20, ALL_NODES);
+        simulation.runUntil(() -> delayedFrames.size() >= 2);
+
+        assertPurgeLeavesNoRows(this::deliverFrames);
+    }
+
+    private void delayFramesBetweenNodes(Predicate<Frame> filter) {
+        List<Address> addresses = IntStream.of(ALL_NODES)
+                .mapToObj(nodeIndex -> cluster.getNode(nodeIndex).getAddress())
+                .toList();
+        simulation
+                .getNetwork()
+                .setFrameFilter(frame -> !(addresses.contains(frame.source())
+                        && addresses.contains(frame.destination())
+                        && filter.test(frame)
+                        && delayedFrames.add(frame)));
+    }
+
+    private void deliverFrames() {
+        simulation.getNetwork().clearFaults();
+        delayedFrames.forEach(simulation.getNetwork()::deliverFrame);
+    }
+
+    /// Runs `delivery` after the purge, or during it if the purge waits.
+    private void assertPurgeLeavesNoRows(Runnable delivery) {
+        int version = cluster.getVersion(StorageCluster.TABLET);
+        boolean isFinished = runPass(version);
+        delivery.run();
+        assertThat(isFinished || runPass(version)).isTrue();
+        simulation.runFor(Duration.ofSeconds(1));
+        for (int nodeIndex : ALL_NODES) {
+            try (TabletSnapshot snapshot =
+                    simulation.await(cluster.openSnapshot(nodeIndex, StorageCluster.TABLET, version))) {
+                assertThat(snapshot.openSegments())
+                        .allMatch(selection -> selection.segment().getRowCount() == 0);
+            }
+        }
+    }
+
+    private boolean runPass(int lastTransactionId) {
+        var closedIds = new TransactionSet(new long[] {0, lastTransactionId + 1L});
+        var scope = new ReadPurgeScope.Scope(
+                new TableId(1), 0, 1, List.of(new RowRemoval(closedIds, null)), 1, closedIds, List.of(), false);
+        var request = new PollPurgePass(++passId, scope, false, false);
+        for (int pollCount = 0; pollCount < 100; pollCount++) {
+            if (IntStream.of(ALL_NODES)
+                            .filter(nodeIndex ->
+                                    cluster.callNode(nodeIndex, request).remainingWork() == null)
+                            .count()
+                    == ALL_NODES.length) {
+                return true;
+            }
+            simulation.runFor(Duration.ofMillis(10));
+        }
+        return false;
+    }
+}
