@@ -3,7 +3,6 @@ package io.cinder.format;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.convert.BatchBuilder;
 import io.cinder.format.convert.MalformedRecordException;
-import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Workspace;
 import io.cinder.format.scan.ByteOrderMarks;
 import io.cinder.format.value.Excerpts;
@@ -48,8 +47,8 @@ public final class ChunkParser {
     }
 
     /// Like [#parseChunk], for independent messages of any number of records each. Message `i` spans `offsets[i]` to
-    /// `offsets[i + 1]` of the padded `buffer`, and is reported as line `i + 1`. A malformed message yields one
-    /// rejection and no rows, so the result has no fatal error.
+    /// `offsets[i + 1]` of the padded `buffer`, and is reported as line `i + 1`. All rows of a malformed
+    /// message are rejected, so the result has no fatal error.
     public ParseResult parseMessages(
             InputPlan plan, byte[] buffer, int[] offsets, int messageCount, ColumnBatch batch) {
         InputChunk.checkPadding(buffer, offsets[0], offsets[messageCount]);
@@ -60,17 +59,13 @@ public final class ChunkParser {
         for (int index = 0; index < messageCount; index++) {
             int start = offsets[index];
             int end = offsets[index + 1];
+            builder.getRejections().startMessage(start);
             try {
                 checkMessageEncoding(plan.getOptions(), buffer, start, end);
                 builder.addRecords(ByteOrderMarks.skipMarks(buffer, start, end), end);
                 index += builder.addSimilarMessages(offsets, index, messageCount);
             } catch (MalformedRecordException exception) {
-                builder.discardRowsFrom(start);
-                builder.getRejections()
-                        .addRow(
-                                start,
-                                () -> new RejectionLog.Detail(
-                                        null, Excerpts.formatBytes(buffer, start, end), exception.getMessage()));
+                builder.rejectMessage(start, end, exception.getMessage());
             }
         }
         builder.finishBatch();

@@ -73,8 +73,8 @@ final class CsvFormat implements TextFormat {
         CsvBoundaryFinder(CsvLayout layout, boolean atInputStart) {
             this.layout = layout;
             preamble = atInputStart
-                    ? new CsvPreamble(options.csvSyntax(), options.skippedLineCount(), options.headerLineCount())
-                    : new CsvPreamble(options.csvSyntax(), 0, 0);
+                    ? new CsvPreamble(layout, options.skippedLineCount(), options.headerLineCount())
+                    : new CsvPreamble(layout, 0, 0);
             needsSpacingCheck = atInputStart && !options.trimSpaceDeclared();
         }
 

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import java.io.IOException;
@@ -89,8 +90,17 @@ class CsvTest {
                             ",\"b\n\",",
                             seed % 2 == 0 ? "\"" : "b")
                     + "\na,b";
-            ParsedInput expected = parse(plan, input);
-            ParsedInput actual = parse(plan, input.getBytes(UTF_8), 1 + random.nextInt(90));
+            int stepBytes = 1 + random.nextInt(90);
+            ParsedInput expected;
+            try {
+                expected = parse(plan, input);
+            } catch (CinderException refusal) {
+                assertThat(refusal).hasMessageContaining("encloses lines");
+                assertThatThrownBy(() -> parse(plan, input.getBytes(UTF_8), stepBytes))
+                        .hasMessage(refusal.getMessage());
+                continue;
+            }
+            ParsedInput actual = parse(plan, input.getBytes(UTF_8), stepBytes);
             assertThat(actual.rows()).as("seed=%d", seed).isEqualTo(expected.rows());
             assertThat(actual.rejectedRows()).as("seed=%d", seed).isEqualTo(expected.rejectedRows());
             assertThat(actual.fatalError() == null).as("seed=%d", seed).isEqualTo(expected.fatalError() == null);

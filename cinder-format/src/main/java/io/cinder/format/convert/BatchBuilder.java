@@ -83,12 +83,18 @@ public final class BatchBuilder {
         return addedCount;
     }
 
-    /// Removes the rows whose records start at or after `offset`, without counting them as rejected.
-    public void discardRowsFrom(int offset) {
+    /// Removes the rows of the last message, which has a syntax error, and counts each of its rows as rejected once.
+    public void rejectMessage(int start, int end, String cause) {
         convertBlock();
-        for (int row = rowCount - 1; row >= 0 && workspace.getRowOffset(row) >= offset; row--) {
+        for (int row = rowCount - 1; row >= 0 && workspace.getRowOffset(row) >= start; row--) {
             discardedRows.set(row);
         }
+        int uncountedRowCount =
+                tokenizer.countMalformedRows(source.buffer(), start, end) - rejections.getMessageRowCount();
+        rejections.addRows(
+                start,
+                Math.max(uncountedRowCount, 1),
+                () -> new RejectionLog.Detail(null, Excerpts.formatBytes(source.buffer(), start, end), cause));
     }
 
     public RejectionLog getRejections() {

@@ -24,10 +24,18 @@ public final class RejectionLog {
 
     private final NavigableMap<Integer, Detail> detailsByOffset = new TreeMap<>();
     private int rowCount;
+    private int messageStart;
+    private int messageRowCount;
 
     /// Counts the row at `offset`, and calls `detail` only if its result is kept.
     public void addRow(int offset, Supplier<Detail> detail) {
-        rowCount++;
+        addRows(offset, 1, detail);
+    }
+
+    /// Like [#addRow], for a record of `recordRowCount` rows.
+    public void addRows(int offset, int recordRowCount, Supplier<Detail> detail) {
+        rowCount += recordRowCount;
+        messageRowCount += offset >= messageStart ? recordRowCount : 0;
         if (detailsByOffset.size() == MAX_DETAIL_COUNT) {
             if (offset > detailsByOffset.lastKey()) {
                 return;
@@ -35,6 +43,16 @@ public final class RejectionLog {
             detailsByOffset.pollLastEntry();
         }
         detailsByOffset.put(offset, detail.get());
+    }
+
+    public void startMessage(int offset) {
+        messageStart = offset;
+        messageRowCount = 0;
+    }
+
+    /// Returns the number of rejected rows from the offset of the last [#startMessage] on.
+    public int getMessageRowCount() {
+        return messageRowCount;
     }
 
     public int getRowCount() {

@@ -25,6 +25,9 @@ public interface Tokenizer {
     /// Reads records until the table is full or the range ends.
     void readRecords() throws MalformedRecordException;
 
+    /// Returns the number of rows that a range with a syntax error appears to hold.
+    int countMalformedRows(byte[] buffer, int start, int end);
+
     /// May add the rows of messages that follow message `lastIndex`, the last input, and returns the number of those
     /// messages. Message `i` spans `offsets[i]` to `offsets[i + 1]`.
     default int readSimilarMessages(int[] offsets, int lastIndex, int messageCount) {

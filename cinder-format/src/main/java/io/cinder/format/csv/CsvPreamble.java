@@ -1,7 +1,9 @@
 package io.cinder.format.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.convert.MalformedRecordException;
@@ -15,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class CsvPreamble {
     private final CsvSyntax syntax;
     private final CsvCursor cursor;
+    private final int rowFieldCount;
     private int skippedLineCount;
     private int headerLineCount;
     private @Nullable CsvHeader header;
 
     /// @param headerLineCount 0, 1 for a line of names, or 2 if a line of types follows it
-    public CsvPreamble(CsvSyntax syntax, int skippedLineCount, int headerLineCount) {
-        this.syntax = syntax;
+    public CsvPreamble(CsvLayout layout, int skippedLineCount, int headerLineCount) {
+        this.syntax = layout.syntax();
+        this.rowFieldCount = layout.getRequiredFieldCount();
         this.cursor = new CsvCursor(syntax);
         this.skippedLineCount = skippedLineCount;
         this.headerLineCount = headerLineCount;
@@ -55,9 +59,32 @@ public final class CsvPreamble {
         skippedLineCount--;
         // A stray quote in a title must not enclose the records after it.
         int lineEnd = ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter());
-        return cursor.getQuoteError() == null || lineEnd == ByteSearch.NOT_FOUND
-                ? end
-                : lineEnd + syntax.lineDelimiter().length;
+        if (lineEnd == ByteSearch.NOT_FOUND) {
+            return end;
+        }
+        int nextLineStart = lineEnd + syntax.lineDelimiter().length;
+        if (cursor.getQuoteError() != null) {
+            return nextLineStart;
+        }
+        if (nextLineStart < end && enclosesRows(buffer, start, nextLineStart, end)) {
+            throw createError(
+                    buffer,
+                    start,
+                    end,
+                    "its quote encloses lines that look like rows, which skip_lines would drop; remove the quote or the title, or set enclose to none");
+        }
+        return end;
+    }
+
+    /// A line with a quote can have a row's separators and still continue a header whose names span lines.
+    private boolean enclosesRows(byte[] buffer, int start, int secondLineStart, int end) {
+        boolean mayBeHeader = readNames(buffer, start, end).size() >= rowFieldCount;
+        Splitter fields = Splitter.on(new String(syntax.separator(), ISO_8859_1));
+        return Splitter.on(new String(syntax.lineDelimiter(), ISO_8859_1))
+                .omitEmptyStrings()
+                .splitToStream(new String(buffer, secondLineStart, end - secondLineStart, ISO_8859_1))
+                .filter(line -> !mayBeHeader || line.indexOf(syntax.quote()) < 0)
+                .anyMatch(line -> fields.splitToStream(line).count() >= rowFieldCount);
     }
 
     private int readHeaderLine(byte[] buffer, int start, int end) {

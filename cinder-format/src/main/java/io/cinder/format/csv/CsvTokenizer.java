@@ -79,6 +79,22 @@ final class CsvTokenizer implements Tokenizer {
         }
     }
 
+    /// Each line counts, because the quotes do not tell which line delimiters are text.
+    @Override
+    public int countMalformedRows(byte[] buffer, int start, int end) {
+        int rowCount = 0;
+        int lineStart = start;
+        while (lineStart < end) {
+            int delimiter = ByteSearch.findFirst(buffer, lineStart, end, syntax.lineDelimiter());
+            int lineEnd = delimiter == ByteSearch.NOT_FOUND ? end : delimiter;
+            if (layout.acceptsFieldCount(1) || ByteSearch.skipWhitespace(buffer, lineStart, lineEnd) < lineEnd) {
+                rowCount++;
+            }
+            lineStart = lineEnd + syntax.lineDelimiter().length;
+        }
+        return rowCount;
+    }
+
     @Override
     public int unescapeField(int start, int end, byte[] target) {
         return cursor.unescapeField(start, end, target);

@@ -45,7 +45,7 @@ public final class JsonBoundaries {
     }
 
     /// Returns the end of the line of the malformed record at `start` if that line appears to hold the whole record and
-    /// no other, so that it can be rejected as one row. Otherwise returns [ByteSearch#NOT_FOUND].
+    /// no other, so that it can be rejected by itself. Otherwise returns [ByteSearch#NOT_FOUND].
     static int findSingleRecordLineEnd(byte[] buffer, int inputStart, int start, int limit) {
         int lineFeed = ByteSearch.findFirst(buffer, start, limit, (byte) '\n');
         int lineEnd = lineFeed == ByteSearch.NOT_FOUND ? limit : lineFeed;

@@ -19,6 +19,7 @@ public final class JsonTokenizer implements Tokenizer {
     private final RejectionLog rejections;
     private final boolean startsInArray;
     private final boolean endsInArray;
+    private final byte[] lineDelimiter;
     private final RecordSequence records;
     private final JsonScanner rowScanner;
     private final @Nullable SkeletonIndexer indexer;
@@ -46,6 +47,7 @@ public final class JsonTokenizer implements Tokenizer {
         this.rejections = rejections;
         this.startsInArray = startsInArray;
         this.endsInArray = endsInArray;
+        lineDelimiter = layout.lineDelimiter();
         records = new RecordSequence(layout.lineDelimiter());
         rootRows = new RecordSequence(layout.lineDelimiter());
         rowScanner = new JsonScanner(layout.fields(), mapping.fieldCount(), table);
@@ -92,6 +94,11 @@ public final class JsonTokenizer implements Tokenizer {
                 rootRows.finishRecord(readRow(rowStart));
             }
         }
+    }
+
+    @Override
+    public int countMalformedRows(byte[] buffer, int start, int end) {
+        return MalformedRows.countRows(buffer, start, end, rootSelector != null);
     }
 
     @Override
@@ -145,12 +152,13 @@ public final class JsonTokenizer implements Tokenizer {
             int lineEnd = records.isInArray()
                     ? ByteSearch.NOT_FOUND
                     : JsonBoundaries.findSingleRecordLineEnd(buffer, inputStart, start, limit);
-            if (lineEnd == ByteSearch.NOT_FOUND) {
+            if (lineEnd == ByteSearch.NOT_FOUND || continuesAfterDelimiter(start, lineEnd)) {
                 throw exception;
             }
-            rejectRecord(
+            rejectRows(
                     start,
                     lineEnd,
+                    countMalformedRows(buffer, start, lineEnd),
                     exception.getOffset() < lineEnd
                             ? exception.getMessage() + " at byte " + (exception.getOffset() - start + 1)
                                     + " of the record"
@@ -159,12 +167,24 @@ public final class JsonTokenizer implements Tokenizer {
         }
     }
 
+    /// After a syntax error, chunks are cut reliably only at line feeds, not at another `line_delimiter`.
+    private boolean continuesAfterDelimiter(int start, int lineEnd) {
+        int delimiter = ByteSearch.findFirst(buffer, start, lineEnd, lineDelimiter);
+        return delimiter != ByteSearch.NOT_FOUND
+                && ByteSearch.skipWhitespace(buffer, delimiter + lineDelimiter.length, lineEnd) < lineEnd;
+    }
+
     private int selectRoot(RootSelector selector, int start) throws MalformedRecordException {
         selector.scanner().setInput(buffer, limit);
         int end = selector.scanner().scanRecord(start);
         int rootStart = selector.table().getBounds()[0] + 1;
         int rootEnd = selector.table().getBounds()[1];
-        if (rootEnd > 0 && buffer[rootStart - 1] != '"' && (buffer[rootStart] == '{' || buffer[rootStart] == '[')) {
+        if (selector.scanner().getDuplicateOffset() != ByteSearch.NOT_FOUND) {
+            rejectRows(
+                    start, end, countMalformedRows(buffer, start, end), "the record has a duplicate key for json_root");
+        } else if (rootEnd > 0
+                && buffer[rootStart - 1] != '"'
+                && (buffer[rootStart] == '{' || buffer[rootStart] == '[')) {
             rootRows.setInput(buffer, rootStart, rootEnd, false);
         } else {
             rejectRecord(start, end, "json_root selects no object or array in this record");
@@ -209,6 +229,11 @@ public final class JsonTokenizer implements Tokenizer {
     }
 
     private void rejectRecord(int start, int end, String cause) {
-        rejections.addRow(start, () -> new RejectionLog.Detail(null, Excerpts.formatBytes(buffer, start, end), cause));
+        rejectRows(start, end, 1, cause);
+    }
+
+    private void rejectRows(int start, int end, int rowCount, String cause) {
+        rejections.addRows(
+                start, rowCount, () -> new RejectionLog.Detail(null, Excerpts.formatBytes(buffer, start, end), cause));
     }
 }

@@ -1,0 +1,71 @@
+package io.cinder.format;
+
+import static io.cinder.format.ParsedInput.createColumns;
+import static io.cinder.format.ParsedInput.createPlan;
+import static io.cinder.format.ParsedInput.parse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Every row that a syntax error drops counts against the error tolerance.
+class MalformedRecordCountTest {
+    private static final List<Column> COLUMNS = createColumns(DataType.BIGINT, DataType.STRING);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            4 | format=csv  | 1,a~x,b~3,"5" disk~~4,d~
+            1 | format=csv  | 3,"5" disk~
+            3 | format=json | [{"c0":1},{"c0":NaN},{"c0":3}]
+            3 | format=json | [{"c0":"x"},{"c1":"5" disk"},{"c0":3,"c1":[{"a":1},{"a":2}]}]
+            3 | format=json | [{"c0":1,{"c0":2},{"c0":3}]
+            3 | format=json | [{"c1":[1,{"c0":2},{"c0":3}]
+            2 | format=json | [{'c0':1},{'c0':2}]
+            2 | format=json | rows=[{"c0":1},{"c0":2}]
+            3 | format=json | {"c0":NaN},{"c0":2},{"c0":3}
+            2 | format=json | {"c0":1,"c{"c0":2}
+            1 | format=json | {"c0":NaN,"c1":[{"a":1},{"a":"{b}"}],"d":{"e":1}}
+            3 | format=json json_root=$.rows | {"rows":[{"c0":1},{"c0":NaN},{"c0":3}]}
+            1 | format=json json_root=$.rows | {"rows":{"c0":NaN}}
+            3 | format=json json_root=$.rows | {"rows":[{"c0":1},{"c0":2}],"rows":[{"c0":3}]}
+            """)
+    void countsEachRowOfAMalformedMessage(int expectedCount, String options, String message) {
+        InputPlan plan = createPlan(COLUMNS, options.split(" ", -1));
+        byte[] buffer = ParsedInput.padBytes(message.replace('~', '\n').getBytes(UTF_8), new Random(1));
+        int[] offsets = {InputChunk.PADDING_BYTES, buffer.length - InputChunk.PADDING_BYTES};
+        ColumnBatch batch = plan.createBatch();
+
+        ParseResult result = new ChunkParser().parseMessages(plan, buffer, offsets, 1, batch);
+
+        assertThat(batch.getRowCount()).isZero();
+        assertThat(result.rejectedRowCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void failsAtAMalformedRecordBeforeACustomLineDelimiter() {
+        InputPlan plan = createPlan(COLUMNS, "format=json", "line_delimiter=\\x02");
+
+        assertThat(parse(plan, "{\"c0\":NaN}\2{\"c0\":2}\2{\"c0\":3}").fatalError())
+                .isNotNull();
+    }
+
+    @Test
+    void refusesASkippedLineWhoseQuoteEnclosesRows() {
+        InputPlan plan = createPlan(COLUMNS, "skip_lines=1");
+
+        for (String input : List.of("\"Stock\n1,Monitor 27\"\n2,b\n", "id,\"name\n1,a\n2,Monitor 27\"\n3,b\n")) {
+            assertThatThrownBy(() -> parse(plan, input)).hasMessageContaining("encloses lines");
+        }
+        for (String title : List.of("\"Stock\nlist\"", "\"Store\nID\",\"Weight\n(kg, net)\"")) {
+            assertThat(parse(plan, title + "\n1,a\n").getValidRows()).hasToString("[[1, a]]");
+        }
+    }
+}
