@@ -19,6 +19,7 @@ import io.cinder.coordinator.placement.UsageTracker;
 import io.cinder.coordinator.publish.AvailabilityCalculator;
 import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.LagCalculator;
+import io.cinder.coordinator.publish.ReplicaCompleteness;
 import io.cinder.coordinator.replication.MovePlan;
 import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.NodeEvacuator;
@@ -62,6 +63,7 @@ final class LeaderTerm {
     private final CommandBatcher batcher;
     private final ReservationService reservations;
     private final HeartbeatTracker heartbeats;
+    private final PreparedPartRepairer preparedParts;
     private final UsageTracker usage;
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
@@ -86,6 +88,8 @@ final class LeaderTerm {
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
         this.heartbeats = new HeartbeatTracker(state.nodes());
+        this.preparedParts = new PreparedPartRepairer(
+                environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions(), heartbeats);
         this.usage = new UsageTracker(state.tablets());
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler =
@@ -98,8 +102,7 @@ final class LeaderTerm {
     void startTasks() {
         state.tablets().addHolderListener(usage);
         var moves = new MovePlan(state.nodes(), state.tablets(), usage, config.maxIncomingReplicasPerNode());
-        var preparedParts = new PreparedPartRepairer(
-                environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions());
+
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
@@ -125,12 +128,13 @@ final class LeaderTerm {
                         state.catalog(),
                         state.tablets(),
                         heartbeats,
+                        this::assessReplicas,
                         usage,
                         moves,
                         config.nodeTimeout()),
                 new StripePlanner(usage, config.targetTabletBytes()),
                 new MoveSupervisor(
-                        state.nodes(), state.tablets(), heartbeats, preparedParts, moves, config.tabletRemovalDelay()),
+                        state.nodes(), state.tablets(), this::assessReplicas, moves, config.tabletRemovalDelay()),
                 routineTasks::runPass,
                 new LabelSweeper(state.labels(), state.catalog(), environment.random()),
                 nowMillis -> state.tabletRemover()
@@ -175,7 +179,7 @@ final class LeaderTerm {
     }
 
     List<GetClusterStatus.NodeStatus> describeNodes() {
-        var calculator = new LagCalculator(state.tablets(), state.feed(), heartbeats);
+        var calculator = new LagCalculator(state.tablets(), heartbeats, assessReplicas());
         long logTimeMillis = batcher.getLogTimeMillis();
         return state.nodes().getNodes().stream()
                 .map(node -> calculator.describeNode(node, logTimeMillis))
@@ -191,12 +195,12 @@ final class LeaderTerm {
         if (batcher.getLogTimeMillis() - startLogTimeMillis <= NodeReport.MAX_HEARTBEAT_AGE_MILLIS) {
             return null;
         }
-        return new AvailabilityCalculator(state.catalog(), state.nodes(), state.tablets(), heartbeats, statuses)
+        return new AvailabilityCalculator(state.catalog(), state.tablets(), assessReplicas(), statuses)
                 .computeAvailability();
     }
 
     CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
-        return new StopCheck(state.nodes(), state.tablets(), heartbeats).countTabletsAtRisk(nodeNames, describeNodes());
+        return new StopCheck(state.nodes(), state.tablets(), assessReplicas()).countTabletsAtRisk(nodeNames);
     }
 
     SizeReader createSizeReader() {
@@ -214,6 +218,11 @@ final class LeaderTerm {
 
     ListRoutineTasks.Response listRoutineTasks() {
         return routineTasks.listTasks();
+    }
+
+    private ReplicaCompleteness assessReplicas() {
+        return new ReplicaCompleteness(
+                state.nodes(), state.feed(), heartbeats, preparedParts, batcher.getLogTimeMillis());
     }
 
     private int countRunningPushes() {

@@ -2,6 +2,7 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetClusterStatus.CommitTotals;
 import io.cinder.protocol.membership.GetClusterStatus.DegradedTable;
@@ -42,6 +43,21 @@ class ClusterStatusTest {
         holders.get(1).restart();
         holders.get(2).silent = true;
         assertThat(readDegradedTables()).containsExactly("sales unavailable");
+    }
+
+    @Test
+    void stopIsUnsafeWhilePeerHasNotAppliedCommit() {
+        List<ScriptedNode> holders = getHolders(loadTable("sales", 1, /* sharesTablets= */ true));
+        var request = new CountTabletsAtRisk(List.of(holders.getFirst().process.getName()));
+        holders.getLast().maxReportedIndex = cluster.group.getLastIndex();
+        cluster.commitLoad(cluster.readCatalog().getTable(CoordinatorFixture.DATABASE, "sales"), "missed", 0);
+        cluster.advanceSeconds(2);
+        assertThat(cluster.call(request).tabletCount()).isOne();
+        assertThat(readDegradedTables()).containsExactly("sales");
+
+        holders.getLast().maxReportedIndex = Long.MAX_VALUE;
+        cluster.advanceSeconds(1);
+        assertThat(cluster.call(request).tabletCount()).isZero();
     }
 
     @Test

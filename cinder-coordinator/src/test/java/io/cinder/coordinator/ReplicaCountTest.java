@@ -40,9 +40,9 @@ class ReplicaCountTest {
     @Test
     void keepsRetiredReplicasUntilTheRemainingOneHoldsTheirVersions() {
         ScriptedNode remaining = getNode(readNodeIds(0).getFirst());
-        remaining.gaps.put(tabletId, 0L);
-
         cluster.call(createChange(1));
+        cluster.advanceSeconds(2);
+        remaining.gaps.put(tabletId, 0L);
         cluster.advanceSeconds(8);
         assertThat(readNodeIds(0)).containsExactly(remaining.getId());
         assertThat(countHolders()).isEqualTo(3);
@@ -50,6 +50,19 @@ class ReplicaCountTest {
         remaining.gaps.clear();
         cluster.advanceSeconds(2);
         assertThat(countHolders()).isOne();
+    }
+
+    @Test
+    void retiresIncompleteReplicasFirst() {
+        List<NodeId> initialIds = readNodeIds(0);
+        initialIds.subList(0, 2).forEach(nodeId -> getNode(nodeId).gaps.put(tabletId, 0L));
+        cluster.advanceSeconds(1);
+
+        cluster.call(createChange(1));
+        cluster.group.electReloadedLeader();
+        cluster.advanceSeconds(4);
+
+        assertThat(readNodeIds(0)).containsExactly(initialIds.getLast());
     }
 
     private SetTableProperties createChange(int replicaCount) {

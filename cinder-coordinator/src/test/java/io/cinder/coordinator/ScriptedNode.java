@@ -94,7 +94,8 @@ final class ScriptedNode {
                 capacityBytes,
                 new Heartbeat.GapReport(baseSequenceNumber, changed, List.of()),
                 supportedFeatureLevel,
-                sizeReport);
+                sizeReport,
+                /* pendingLossCount= */ 0);
     }
 
     private void sendHeartbeats() {

@@ -204,6 +204,7 @@ public final class StorageService {
         var heartbeats = new HeartbeatSender(
                 context,
                 replicas,
+                pending,
                 response -> heartbeatListeners.forEach(listener -> listener.accept(response)),
                 this::handleFencing);
         Runnable sendHeartbeat = () -> {

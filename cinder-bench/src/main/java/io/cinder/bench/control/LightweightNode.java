@@ -192,7 +192,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
                                 CAPACITY_BYTES,
                                 NO_GAPS,
                                 FeatureLevel.SUPPORTED,
-                                Heartbeat.SizeReport.EMPTY),
+                                Heartbeat.SizeReport.EMPTY,
+                                /* pendingLossCount= */ 0),
                         HEARTBEAT_INTERVAL)
                 .thenAccept(response -> subscriber.recordEventIndex(response.eventIndex()));
         getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));

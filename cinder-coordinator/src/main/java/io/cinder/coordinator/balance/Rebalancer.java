@@ -9,6 +9,7 @@ import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.publish.ReplicaCompleteness;
 import io.cinder.coordinator.replication.MovePlan;
 import io.cinder.coordinator.replication.ReplicaCountAdjuster;
 import io.cinder.core.id.NodeId;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// Runs the [SpreadPlanner] and then the [UsagePlanner], in rounds of bounded passes. Each pass also runs the
@@ -59,6 +61,7 @@ public final class Rebalancer implements LeaderTask {
             CatalogState catalog,
             TabletDirectory tablets,
             HeartbeatTracker heartbeats,
+            Supplier<ReplicaCompleteness> completenessFactory,
             UsageTracker usage,
             MovePlan plan,
             Duration settlingPeriod) {
@@ -68,7 +71,7 @@ public final class Rebalancer implements LeaderTask {
         this.heartbeats = heartbeats;
         this.usage = usage;
         this.plan = plan;
-        this.replicaCounts = new ReplicaCountAdjuster(nodes, catalog, tablets, plan);
+        this.replicaCounts = new ReplicaCountAdjuster(nodes, catalog, tablets, completenessFactory, plan);
         this.settlingPeriod = settlingPeriod;
     }
 

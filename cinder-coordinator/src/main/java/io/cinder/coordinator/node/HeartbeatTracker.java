@@ -42,6 +42,13 @@ public final class HeartbeatTracker {
                 .filter(report -> nodes.isCurrent(report.getHeartbeat().incarnation()));
     }
 
+    /// Like [#findReport], but returns nothing for a node that is silent at `logTimeMillis`.
+    public Optional<NodeReport> findRecentReport(NodeId nodeId, long logTimeMillis) {
+        return findReport(nodeId)
+                .filter(report ->
+                        logTimeMillis - report.getReceiveLogTimeMillis() <= NodeReport.MAX_HEARTBEAT_AGE_MILLIS);
+    }
+
     /// Returns whether the node durably holds versions 1 to `version` of the tablet.
     ///
     /// @param logIndex an index at which the node had its replica and the tablet had reached `version`

@@ -5,16 +5,12 @@ import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
-import io.cinder.coordinator.node.HeartbeatTracker;
-import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.coordinator.node.NodeReport;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.GetClusterStatus.Availability;
 import io.cinder.protocol.membership.GetClusterStatus.DegradedTable;
 import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,41 +18,36 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/// Finds what silent nodes and gaps mean for each table, at one moment. It visits only the affected tablets, so a
+/// Finds what incomplete replicas mean for each table, at one moment. It visits only the affected tablets, so a
 /// healthy cluster costs nothing per replica. Confined to the event loop.
 public final class AvailabilityCalculator {
     private final CatalogState catalog;
     private final Set<NodeId> responsiveIds = new HashSet<>();
-    /// The reports of the responsive nodes that know their gaps.
-    private final Map<NodeId, NodeReport> currentReports = new HashMap<>();
+    private final ReplicaCompleteness completeness;
 
     private final Set<TabletState> degradedTablets = new HashSet<>();
 
     public AvailabilityCalculator(
             CatalogState catalog,
-            NodeRegistry nodes,
             TabletDirectory tablets,
-            HeartbeatTracker heartbeats,
+            ReplicaCompleteness completeness,
             List<NodeStatus> statuses) {
         this.catalog = catalog;
+        this.completeness = completeness;
         for (NodeStatus status : statuses) {
             NodeId nodeId = status.descriptor().getId();
             if (status.responsive()) {
                 responsiveIds.add(nodeId);
-                heartbeats
-                        .findReport(nodeId)
-                        .filter(report ->
-                                report.knowsGapsThrough(nodes.getNode(nodeId).changeIndex()))
-                        .ifPresent(report -> currentReports.put(nodeId, report));
             }
-            if (!currentReports.containsKey(nodeId)) {
-                tablets.streamCurrentTablets(nodeId).forEach(degradedTablets::add);
-            }
+            completeness
+                    .findIncompleteTablets(nodeId)
+                    .map(tabletIds -> tabletIds.stream()
+                            .flatMap(tabletId -> tablets.findTablet(tabletId).stream())
+                            .filter(tablet ->
+                                    tablet.getPlacement().getCurrentNodeIds().contains(nodeId)))
+                    .orElseGet(() -> tablets.streamCurrentTablets(nodeId))
+                    .forEach(degradedTablets::add);
         }
-        currentReports.forEach((nodeId, report) -> report.getTabletIdsWithGap().stream()
-                .flatMap(tabletId -> tablets.findTablet(tabletId).stream())
-                .filter(tablet -> tablet.getPlacement().getCurrentNodeIds().contains(nodeId))
-                .forEach(degradedTablets::add));
     }
 
     public Availability computeAvailability() {
@@ -86,10 +77,8 @@ public final class AvailabilityCalculator {
     /// Queries skip a tablet without commits.
     private boolean isReadable(TabletState tablet) {
         return tablet.getVersion() == 0
-                || tablet.getPlacement().current().stream().anyMatch(holder -> {
-                    NodeReport report = currentReports.get(holder.nodeId());
-                    return report != null && !report.getTabletIdsWithGap().contains(tablet.getId());
-                });
+                || tablet.getPlacement().current().stream()
+                        .anyMatch(holder -> completeness.isReadable(holder.nodeId(), tablet.getId()));
     }
 
     private boolean hasMajority(TabletState tablet) {

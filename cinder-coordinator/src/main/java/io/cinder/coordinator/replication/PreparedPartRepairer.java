@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
@@ -25,9 +27,12 @@ import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -37,7 +42,7 @@ import org.slf4j.LoggerFactory;
 /// loop.
 ///
 /// No publish event tells a replica that it lacks them. So the leader sends it the manifest, as a loader would, and
-/// the replica pulls the segments from its peers. A confirmation holds for one incarnation of the node.
+/// the replica pulls the segments from its peers. A confirmation holds until the node restarts or reports a loss.
 public final class PreparedPartRepairer implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(PreparedPartRepairer.class);
 
@@ -50,24 +55,36 @@ public final class PreparedPartRepairer implements LeaderTask {
     /// Bounds the requests that a paused node accumulates.
     private static final int MAX_REQUESTS_PER_NODE = 64;
 
-    private record Confirmation(NodeIncarnation node, TabletId tabletId) {}
+    /// A replica that holds its part has confirmed it at this age: the delay, one pass interval, and a response.
+    private static final long MAX_UNCONFIRMED_AGE_MILLIS = 3 * REPAIR_DELAY_MILLIS;
+
+    /// @param lossCount what the node had reported before the request, so that any later loss voids the confirmation
+    private record Confirmation(NodeIncarnation node, long lossCount, TabletId tabletId) {}
 
     private final Scheduler scheduler;
     private final Rpc rpc;
     private final NodeRegistry nodes;
     private final TabletDirectory tablets;
     private final OpenTransactions transactions;
+    private final HeartbeatTracker heartbeats;
     private final SetMultimap<TransactionId, Confirmation> confirmations = HashMultimap.create();
     private final SetMultimap<NodeId, TransactionId> runningRequests = HashMultimap.create();
+    private final Map<NodeId, Queue<Prepare>> queuedRequests = new HashMap<>();
     private long nextPassMillis;
 
     public PreparedPartRepairer(
-            Scheduler scheduler, Rpc rpc, NodeRegistry nodes, TabletDirectory tablets, OpenTransactions transactions) {
+            Scheduler scheduler,
+            Rpc rpc,
+            NodeRegistry nodes,
+            TabletDirectory tablets,
+            OpenTransactions transactions,
+            HeartbeatTracker heartbeats) {
         this.scheduler = scheduler;
         this.rpc = rpc;
         this.nodes = nodes;
         this.tablets = tablets;
         this.transactions = transactions;
+        this.heartbeats = heartbeats;
     }
 
     @Override
@@ -77,19 +94,17 @@ public final class PreparedPartRepairer implements LeaderTask {
             confirmations
                     .keySet()
                     .removeIf(id -> transactions.findTransaction(id).isEmpty());
+            queuedRequests.clear();
             transactions.getTransactions().stream()
-                    .filter(transaction -> transaction.isPrepared()
-                            && logTimeMillis
-                                            - requireNonNull(transaction.twoPhase())
-                                                    .changeLogTimeMillis()
-                                    >= REPAIR_DELAY_MILLIS)
+                    .filter(transaction ->
+                            transaction.isPrepared() && getAgeMillis(transaction, logTimeMillis) >= REPAIR_DELAY_MILLIS)
                     .forEach(this::repairParts);
         }
         return List.of();
     }
 
     /// Returns whether the node has confirmed its part of each transaction that was prepared by `logIndex`.
-    boolean holdsParts(NodeId nodeId, TabletId tabletId, long logIndex) {
+    public boolean holdsParts(NodeId nodeId, TabletId tabletId, long logIndex) {
         return transactions
                 .streamTwoPhase(getTablet(tabletId).getTableDescriptor().id())
                 .filter(transaction -> transaction.isPrepared()
@@ -99,7 +114,29 @@ public final class PreparedPartRepairer implements LeaderTask {
                 .noneMatch(manifest -> manifest.tabletId().equals(tabletId));
     }
 
-    private void repairParts(OpenTransaction transaction) {
+    /// Returns, by node, the tablets with a prepared part that is unconfirmed, and either overdue or older than the
+    /// node's
+    /// return.
+    public SetMultimap<NodeId, TabletId> findTabletsWithMissingParts(long logTimeMillis) {
+        SetMultimap<NodeId, TabletId> tabletIds = HashMultimap.create();
+        for (OpenTransaction transaction :
+                Iterables.filter(transactions.getTransactions(), OpenTransaction::isPrepared)) {
+            boolean isOverdue = getAgeMillis(transaction, logTimeMillis) >= MAX_UNCONFIRMED_AGE_MILLIS;
+            long prepareIndex = requireNonNull(transaction.twoPhase()).changeIndex();
+            findUnconfirmedParts(transaction).forEach((nodeId, parts) -> {
+                if (isOverdue || prepareIndex <= nodes.getNode(nodeId).changeIndex()) {
+                    parts.forEach(part -> tabletIds.put(nodeId, part.manifest().tabletId()));
+                }
+            });
+        }
+        return tabletIds;
+    }
+
+    private static long getAgeMillis(OpenTransaction transaction, long logTimeMillis) {
+        return logTimeMillis - requireNonNull(transaction.twoPhase()).changeLogTimeMillis();
+    }
+
+    private Map<NodeId, List<Prepare.Confirmation>> findUnconfirmedParts(OpenTransaction transaction) {
         Map<NodeId, List<Prepare.Confirmation>> partsByNode = new TreeMap<>();
         for (TabletManifest manifest : transaction.getRecordedManifests()) {
             TabletPlacement placement = getTablet(manifest.tabletId()).getPlacement();
@@ -112,28 +149,58 @@ public final class PreparedPartRepairer implements LeaderTask {
                 }
             }
         }
-        partsByNode.forEach((nodeId, parts) -> requestConfirmations(transaction.id(), nodes.getNode(nodeId), parts));
+        return partsByNode;
     }
 
-    private void requestConfirmations(TransactionId id, NodeRecord node, List<Prepare.Confirmation> parts) {
+    private void repairParts(OpenTransaction transaction) {
+        findUnconfirmedParts(transaction).forEach((nodeId, parts) -> {
+            NodeRecord node = nodes.getNode(nodeId);
+            if (node.isAlive() && !runningRequests.containsEntry(nodeId, transaction.id())) {
+                queuedRequests
+                        .computeIfAbsent(nodeId, _ -> new ArrayDeque<>())
+                        .add(new Prepare(transaction.id(), List.of(), parts));
+                sendNextRequest(node);
+            }
+        });
+    }
+
+    private void sendNextRequest(NodeRecord node) {
         Set<TransactionId> running = runningRequests.get(node.getId());
-        if (!node.isAlive() || running.size() >= MAX_REQUESTS_PER_NODE || !running.add(id)) {
+        Queue<Prepare> queue = queuedRequests.get(node.getId());
+        if (queue == null || queue.isEmpty() || running.size() >= MAX_REQUESTS_PER_NODE) {
             return;
         }
+        Prepare request = queue.remove();
+        TransactionId id = request.transactionId();
+        long lossCount = getLossCount(node.getId());
+        running.add(id);
         Futures.addCallback(
-                rpc.call(node.descriptor().address(), new Prepare(id, List.of(), parts), REQUEST_TIMEOUT)
+                rpc.call(node.descriptor().address(), request, REQUEST_TIMEOUT)
                         .whenComplete((_, _) -> running.remove(id)),
                 scheduler,
-                response -> response.confirmedTablets()
-                        .forEach(tablet ->
-                                confirmations.put(id, new Confirmation(response.incarnation(), tablet.tabletId()))),
+                response -> {
+                    // A deferred part is whole too: only its commit waits for compaction.
+                    Iterables.concat(
+                                    Lists.transform(response.confirmedTablets(), Prepare.ConfirmedTablet::tabletId),
+                                    response.deferredTabletIds())
+                            .forEach(tabletId -> confirmations.put(
+                                    id, new Confirmation(response.incarnation(), lossCount, tabletId)));
+                    sendNextRequest(node);
+                },
                 failure -> LOG.debug(
                         "nodeId={} did not confirm transactionId={}: {}", node.getId(), id, failure.getMessage()));
     }
 
     private boolean isConfirmed(TransactionId id, NodeId nodeId, TabletId tabletId) {
         return confirmations.containsEntry(
-                id, new Confirmation(nodes.getNode(nodeId).descriptor().incarnation(), tabletId));
+                id, new Confirmation(nodes.getNode(nodeId).descriptor().incarnation(), getLossCount(nodeId), tabletId));
+    }
+
+    private long getLossCount(NodeId nodeId) {
+        return heartbeats
+                .findReport(nodeId)
+                .map(report -> report.getHeartbeat().pendingLossCount())
+                .orElse(0L);
     }
 
     private TabletState getTablet(TabletId tabletId) {

@@ -11,6 +11,7 @@ import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.ReplicaPlacer;
+import io.cinder.coordinator.publish.ReplicaCompleteness;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.coordinator.Command;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,16 +38,23 @@ public final class ReplicaCountAdjuster implements LeaderTask {
     private final NodeRegistry nodes;
     private final CatalogState catalog;
     private final TabletDirectory tablets;
+    private final Supplier<ReplicaCompleteness> completenessFactory;
     private final int maxIncomingPerNode;
     private final SequencedSet<TabletState> pendingTablets = new LinkedHashSet<>();
     private Map<TableId, Integer> scannedReplicaCounts = Map.of();
     private long scannedCatalogVersion;
 
     /// @param plan supplies the quota, which is that of decommissioning
-    public ReplicaCountAdjuster(NodeRegistry nodes, CatalogState catalog, TabletDirectory tablets, MovePlan plan) {
+    public ReplicaCountAdjuster(
+            NodeRegistry nodes,
+            CatalogState catalog,
+            TabletDirectory tablets,
+            Supplier<ReplicaCompleteness> completenessFactory,
+            MovePlan plan) {
         this.nodes = nodes;
         this.catalog = catalog;
         this.tablets = tablets;
+        this.completenessFactory = completenessFactory;
         this.maxIncomingPerNode = plan.getQuota(MovePlan.Reason.DECOMMISSION);
     }
 
@@ -57,6 +66,7 @@ public final class ReplicaCountAdjuster implements LeaderTask {
         if (pendingTablets.isEmpty()) {
             return List.of();
         }
+        ReplicaCompleteness completeness = completenessFactory.get();
         var commands = new ArrayList<Command<?>>();
         Multiset<NodeId> incomingCounts = tablets.countIncomingReplicas();
         for (int count = Math.min(MAX_TABLETS_PER_PASS, pendingTablets.size()); count > 0; count--) {
@@ -66,7 +76,7 @@ public final class ReplicaCountAdjuster implements LeaderTask {
                 if (tablet.getPartition().isRetained() && tablet.getPlacement().incoming() == null) {
                     (tablet.getExcessReplicaCount() < 0
                                     ? chooseTarget(tablet, incomingCounts)
-                                    : chooseRetiredNode(tablet))
+                                    : chooseRetiredNode(tablet, completeness))
                             .ifPresent(nodeId ->
                                     commands.add(new ReplicaMoves.AdjustReplicaCount(tablet.getId(), nodeId)));
                 }
@@ -104,17 +114,31 @@ public final class ReplicaCountAdjuster implements LeaderTask {
         return target;
     }
 
-    /// Prefers a dead or leaving node, then one in a shared rack, then the highest replica number.
-    private Optional<NodeId> chooseRetiredNode(TabletState tablet) {
+    /// Prefers a dead or leaving node, then one in a shared rack, then an incomplete replica, then the highest replica
+    /// number. Queries read no retired replica, so the last complete one stays.
+    private Optional<NodeId> chooseRetiredNode(TabletState tablet, ReplicaCompleteness completeness) {
         List<NodeRecord> holders = tablet.getPlacement().getCurrentNodeIds().reversed().stream()
                 .map(nodes::getNode)
                 .toList();
+        List<NodeRecord> completeHolders = holders.stream()
+                .filter(node -> completeness.isComplete(node.getId(), tablet.getId()))
+                .toList();
+        Predicate<NodeRecord> mayBeComplete = node -> node.isAlive()
+                && (!completeness.hasCurrentReport(node.getId())
+                        || completeness.isReadable(node.getId(), tablet.getId()));
+        // After an election or a retirement, no replica counts as complete until its next heartbeat.
+        if (completeHolders.isEmpty() && holders.stream().anyMatch(mayBeComplete)) {
+            return Optional.empty();
+        }
         Multiset<String> racks = HashMultiset.create(
                 Lists.transform(holders, node -> node.descriptor().rack()));
         return holders.stream()
+                .filter(node -> !completeHolders.equals(List.of(node)))
                 .min(Comparator.comparing(NodeRecord::isAlive)
                         .thenComparing(NodeRecord::isUsable)
-                        .thenComparingInt(node -> -racks.count(node.descriptor().rack())))
+                        .thenComparingInt(node -> -racks.count(node.descriptor().rack()))
+                        .thenComparing(completeHolders::contains)
+                        .thenComparing(mayBeComplete::test))
                 .map(NodeRecord::getId);
     }
 

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /// @param sequenceNumber increases within an incarnation, so that a delayed heartbeat is ignored
 /// @param appliedIndex the node has applied the publish stream through this log index
 /// @param durableIndex every version published through this log index is durably bound, or within a reported gap
+/// @param gaps those of the last checkpoint, and after release 0.2.0 also the current ones
 /// @param sizes null from release 0.1.0
+/// @param pendingLossCount increases whenever this incarnation may have lost pending segments; 0 up to release 0.2.0
 @TypeId(131)
 public record Heartbeat(
         NodeIncarnation incarnation,
@@ -24,7 +26,8 @@ public record Heartbeat(
         long capacityBytes,
         GapReport gaps,
         int supportedFeatureLevel,
-        @Nullable SizeReport sizes)
+        @Nullable SizeReport sizes,
+        long pendingLossCount)
         implements LeaderRequest<Heartbeat.Response> {
     /// Changes to the set of replicas with gaps.
     ///

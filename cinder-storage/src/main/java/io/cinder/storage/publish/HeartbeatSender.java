@@ -9,9 +9,12 @@ import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.StorageStatistics;
 import io.cinder.storage.checkpoint.DurableState;
+import io.cinder.storage.replica.PendingStore;
+import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -27,6 +30,8 @@ public final class HeartbeatSender {
     private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeContext context;
+    private final ReplicaStore replicas;
+    private final PendingStore pending;
 
     private final Consumer<Heartbeat.Response> onResponse;
     private final Consumer<CinderException> onFenced;
@@ -43,9 +48,12 @@ public final class HeartbeatSender {
     public HeartbeatSender(
             NodeContext context,
             ReplicaStore replicas,
+            PendingStore pending,
             Consumer<Heartbeat.Response> onResponse,
             Consumer<CinderException> onFenced) {
         this.context = context;
+        this.replicas = replicas;
+        this.pending = pending;
         this.onResponse = onResponse;
         this.onFenced = onFenced;
         this.sizes = new SizeReporter(replicas);
@@ -57,6 +65,7 @@ public final class HeartbeatSender {
             return;
         }
         sending = true;
+        Map<TabletId, Long> gaps = collectGaps(durable);
         var heartbeat = new Heartbeat(
                 context.incarnation(),
                 ++sequenceNumber,
@@ -65,14 +74,24 @@ public final class HeartbeatSender {
                 statistics.maxSegmentCount(),
                 statistics.usableBytes(),
                 statistics.capacityBytes(),
-                createGapReport(durable.gaps()),
+                createGapReport(gaps),
                 FeatureLevel.SUPPORTED,
-                sizes.createReport(sequenceNumber));
+                sizes.createReport(sequenceNumber),
+                pending.getLossCount());
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),
-                response -> handleResponse(durable.gaps(), response),
+                response -> handleResponse(gaps, response),
                 this::handleFailure);
+    }
+
+    /// A gap counts at once, because a failing disk writes no checkpoint. It ends only when its repair is durable.
+    private Map<TabletId, Long> collectGaps(DurableState durable) {
+        Map<TabletId, Long> gaps = new LinkedHashMap<>(durable.gaps());
+        for (Replica replica : replicas.getReplicasWithGaps()) {
+            gaps.merge(replica.getTabletId(), replica.getContiguousVersion(), Math::min);
+        }
+        return gaps;
     }
 
     private Heartbeat.GapReport createGapReport(Map<TabletId, Long> gaps) {

@@ -24,6 +24,7 @@ public final class PendingStore {
     private final SegmentStore segments;
     private final ReplicaStore replicas;
     private final Map<PartId, PendingPart> parts = new LinkedHashMap<>();
+    private long lostPartCount;
 
     public PendingStore(Scheduler scheduler, SegmentStore segments, ReplicaStore replicas) {
         this.segments = segments;
@@ -34,6 +35,14 @@ public final class PendingStore {
     /// Returns a view, oldest part first.
     public Collection<PendingPart> getParts() {
         return Collections.unmodifiableCollection(parts.values());
+    }
+
+    /// Returns a count that increases whenever a part that [#holdsWholePart] accepted may have lost a segment.
+    public long getLossCount() {
+        return lostPartCount
+                + segments.getDisks().stream()
+                        .mapToLong(StorageDisk::getOutageCount)
+                        .sum();
     }
 
     public List<LoggedSegment> listSegments(StorageDisk disk) {
@@ -121,16 +130,18 @@ public final class PendingStore {
     /// Forgets a segment whose bytes are corrupt, so that the part is not confirmed again without a new copy.
     public void removeCorruptSegment(LoggedSegment segment) {
         PendingPart part = parts.get(segment.part());
-        if (part != null) {
-            part.removeSegments(segment::equals);
+        if (part != null && part.removeSegments(segment::equals)) {
+            lostPartCount++;
         }
     }
 
     /// Forgets the segments whose files have been deleted.
     public void removeMissingSegments() {
-        parts.values()
-                .forEach(part -> part.removeSegments(
-                        segment -> segment.stored().getFile().isMissing()));
+        for (PendingPart part : parts.values()) {
+            if (part.removeSegments(segment -> segment.stored().getFile().isMissing())) {
+                lostPartCount++;
+            }
+        }
     }
 
     /// Removes the part of a closed transaction. The replica must hold any version that the part could have become.

@@ -43,6 +43,7 @@ public final class StorageDisk {
     private final SegmentLog log;
     private final Set<Cancellable> runningTasks = new LinkedHashSet<>();
     private State state = State.UNRECOVERED;
+    private long outageCount;
     private int recoveredEpoch;
     private long recoveredIndex;
 
@@ -145,8 +146,14 @@ public final class StorageDisk {
         state = State.ONLINE;
     }
 
+    /// Returns how often the disk has been taken out of service.
+    public long getOutageCount() {
+        return outageCount;
+    }
+
     public void markFailed() {
         state = State.FAILED;
+        outageCount++;
         // Merges and repairs that wait for this disk would keep their slots from the other disks.
         List<Cancellable> abandonedTasks = List.copyOf(runningTasks);
         environment.scheduler().execute(() -> abandonedTasks.forEach(Cancellable::cancel));
