@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Rewrites one segment without some of its rows, a row group at a time. It blocks, and is used once.
+///
+/// Each row group keeps its bounds and gains no added column, so neither memory nor output exceeds those of the input.
 public final class SegmentEraser {
     private final TableSchema schema;
     private final Segment segment;
@@ -30,7 +32,7 @@ public final class SegmentEraser {
     private int nextRowGroupIndex;
 
     public SegmentEraser(TableSchema tableSchema, Segment segment) {
-        this.schema = tableSchema.withSharedTablets(!segment.hasOnlyTabletBucket());
+        this.schema = deriveStoredSchema(tableSchema, segment);
         this.segment = segment;
         columns = Stream.concat(schema.columns().stream(), Stream.of(Segment.VERSION_COLUMN))
                 .toList();
@@ -85,6 +87,23 @@ public final class SegmentEraser {
         return Optional.of(ByteBuffer.wrap(encoded.copyContents()));
     }
 
+    /// Omits the columns that were added after `segment` was written. The version is such that the output keeps the
+    /// `nextColumnId` of the input, so readers take those columns for added, and not for dropped.
+    private static TableSchema deriveStoredSchema(TableSchema tableSchema, Segment segment) {
+        int nextColumnId = Math.min(tableSchema.getNextColumnId(), segment.getNextColumnId());
+        List<Column> storedColumns = tableSchema.columns().stream()
+                .filter(column -> column.id() < nextColumnId)
+                .toList();
+        return new TableSchema(
+                nextColumnId - storedColumns.size(),
+                storedColumns,
+                tableSchema.sortColumnIds(),
+                tableSchema.hashColumnIds(),
+                tableSchema.bucketCount(),
+                tableSchema.partitioning(),
+                !segment.hasOnlyTabletBucket());
+    }
+
     private void copyNextRowGroup(VersionSet versions, IntFunction<BitSet> erasedRows) {
         BitSet erased = erasedRows.apply(nextRowGroupIndex);
         ColumnBatch batch = readRowGroup(nextRowGroupIndex++);
@@ -112,8 +131,10 @@ public final class SegmentEraser {
 
     private void writeRows(ColumnBatch batch, int[] rows) {
         SortedBatch sorted = sorter.sortRows(schema, batch, List.of(), rows, rows.length, _ -> false);
-        List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rows.length);
-        writer.encodeRowGroups(schema, sorted, rowGroups, _ -> {});
-        rowGroups.forEach(rowGroup -> writer.writeRowGroup(schema, sorted, rowGroup));
+        // A split would repeat the shared dictionary entries in each piece.
+        var rowGroup =
+                new RowGroup(0, rows.length, new int[columns.size()], new int[columns.size()], new int[columns.size()]);
+        writer.encodeRowGroups(schema, sorted, List.of(rowGroup), _ -> {});
+        writer.writeRowGroup(schema, sorted, rowGroup);
     }
 }
