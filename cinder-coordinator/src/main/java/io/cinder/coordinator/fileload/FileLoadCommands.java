@@ -244,7 +244,7 @@ public final class FileLoadCommands {
                     "Label '%s' belongs to a load into another table"
                             .formatted(command.begin().label()));
         }
-        if (!fingerprint.equals(command.fingerprint())) {
+        if (!command.matchesFingerprint(fingerprint)) {
             throw new CinderException(
                     ErrorCode.LABEL_CONFLICT,
                     "Label '%s' %s, from other or changed files, or with other options"

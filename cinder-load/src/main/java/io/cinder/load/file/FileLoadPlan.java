@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
+import io.cinder.format.InputDialect;
 import io.cinder.format.InputFormat;
+import io.cinder.format.InputOptions;
 import io.cinder.format.InputPlan;
 import io.cinder.format.SplittableInput;
 import io.cinder.load.pipeline.FingerprintHasher;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /// The files of a job, fixed at its submission.
 ///
@@ -72,6 +75,33 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
             }
         }
         return new FileLoadPlan(inputOptions, files, hasher.getFingerprint());
+    }
+
+    /// Returns fingerprint version 2, which also covers the encoding of each file.
+    public Fingerprint computeVersion2Fingerprint() {
+        List<String> encodings = inputOptions.stream()
+                .map(options -> InputOptions.parse(options, InputDialect.NATIVE)
+                        .encoding()
+                        .name())
+                .toList();
+        var hasher = new FingerprintHasher(
+                files.stream().map(file -> encodings.get(file.optionsIndex())).collect(Collectors.joining(",")));
+        Fingerprint combined = FingerprintHasher.combineFingerprints(fingerprint, hasher.getFingerprint());
+        return new Fingerprint(2, combined.highBits(), combined.lowBits());
+    }
+
+    /// Returns the files after [FileSource#limitChangeTime]. It blocks.
+    public List<InputFile> limitChangeTimes(FileSource source) {
+        List<InputFile> limitedFiles = new ArrayList<>();
+        for (InputFile file : files) {
+            try {
+                limitedFiles.add(
+                        new InputFile(source.limitChangeTime(file.source()), file.optionsIndex(), file.isSplittable()));
+            } catch (IOException failure) {
+                throw createListingFailure(file.source().uri(), failure);
+            }
+        }
+        return limitedFiles;
     }
 
     private static boolean isSplittable(InputPlan plan) {

@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -11,6 +12,8 @@ import io.cinder.format.InputOptions;
 import io.cinder.load.pipeline.RowEncoder;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -67,17 +70,30 @@ public final class FileOptions {
         Map<String, @Nullable String> values = new LinkedHashMap<>();
         for (String name : Splitter.on(',').omitEmptyStrings().split(options.getOrDefault(COLUMNS_FROM_PATH, ""))) {
             Matcher directory = Pattern.compile(
-                            ".*/" + Pattern.quote(name) + "=((?:[^/%]|%\\p{XDigit}{2})*+)/", Pattern.CASE_INSENSITIVE)
+                            ".*/" + Pattern.quote(name) + "=([^/]*)/", Pattern.CASE_INSENSITIVE | Pattern.DOTALL)
                     .matcher(uri);
             if (!directory.find()) {
                 throw new CinderException(
                         ErrorCode.INVALID_OPTION,
                         "COLUMNS FROM PATH names '%s', but '%s' has no directory %s=value".formatted(name, uri, name));
             }
-            // Hive and Spark percent-encode values, and leave a plus sign as it is.
-            String value = URLDecoder.decode(directory.group(1).replace("+", "%2B"), UTF_8);
+            String value = decodePathValue(directory.group(1), uri);
             values.put(name, value.equals(NULL_PATH_VALUE) ? null : value);
         }
         return values;
+    }
+
+    /// Hive and Spark percent-encode values, and leave a plus sign as it is.
+    private static String decodePathValue(String text, String uri) {
+        // ISO 8859-1 maps bytes to characters one to one, so that URLDecoder replaces none.
+        String escapedBytes = new String(text.replace("+", "%2B").getBytes(UTF_8), ISO_8859_1);
+        try {
+            byte[] bytes = URLDecoder.decode(escapedBytes, ISO_8859_1).getBytes(ISO_8859_1);
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        } catch (IllegalArgumentException | CharacterCodingException _) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "COLUMNS FROM PATH cannot read '%s' in '%s': it is not percent-encoded UTF-8".formatted(text, uri));
+        }
     }
 }

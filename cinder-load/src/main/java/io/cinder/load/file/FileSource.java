@@ -31,6 +31,11 @@ public interface FileSource extends AutoCloseable {
         return file.uri();
     }
 
+    /// Sets [SourceFile#maxChangeTimeNanos] if another file can have the version of `file`.
+    default SourceFile limitChangeTime(SourceFile file) throws IOException {
+        return file;
+    }
+
     /// Returns a view that denies access to all files outside `subdirectory` of the import directory.
     default FileSource restrictToSubdirectory(Path subdirectory) {
         throw new CinderException(ErrorCode.ACCESS_DENIED, "Access denied: this source has no import directory");

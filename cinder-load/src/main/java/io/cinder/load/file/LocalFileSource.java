@@ -17,8 +17,11 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +96,15 @@ final class LocalFileSource implements FileSource {
         return inode != null ? inode : path.toRealPath();
     }
 
+    /// The current time admits the copies that other nodes already have, and the file's own time a file server whose
+    /// clock is ahead.
+    @Override
+    public SourceFile limitChangeTime(SourceFile file) throws IOException {
+        return file.withMaxChangeTime(Math.max(
+                readChangeTimeNanos(parsePath(file.uri())),
+                FileTime.from(Instant.now()).to(TimeUnit.NANOSECONDS)));
+    }
+
     @Override
     public void readRange(SourceFile file, long position, ByteBuffer target) throws IOException {
         Path path = resolveLinks(parsePath(file.uri()), file.uri());
@@ -102,7 +114,10 @@ final class LocalFileSource implements FileSource {
             throw new FileChangedException(file);
         }
         // A write updates the modification time before the contents, so a check after the read sees every change.
-        if (!describeFile(file.uri(), path).equals(file)) {
+        if (!describeFile(file.uri(), path)
+                        .withMaxChangeTime(file.maxChangeTimeNanos())
+                        .equals(file)
+                || (file.maxChangeTimeNanos() != 0 && readChangeTimeNanos(path) > file.maxChangeTimeNanos())) {
             throw new FileChangedException(file);
         }
     }
@@ -129,14 +144,26 @@ final class LocalFileSource implements FileSource {
         }
     }
 
-    private static Path parsePath(String uri) {
+    private Path parsePath(String uri) {
         if (!uri.startsWith(SCHEME + "/") || uri.indexOf('\0') >= 0) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Invalid path '%s': expected file:///absolute/path, or s3://bucket/key and WITH S3 (...)"
                             .formatted(uri));
         }
-        return Path.of(uri.substring(SCHEME.length())).normalize();
+        Path path = Path.of("/");
+        for (Path name : Path.of(uri.substring(SCHEME.length()))) {
+            // The operating system takes the parent of the link's target. An outside path must not be probed.
+            if (name.toString().equals("..")
+                    && path.startsWith(importDirectory.resolve(subdirectory))
+                    && Files.isSymbolicLink(path)) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Invalid path '%s': '..' follows a symbolic link; write the path without '..'".formatted(uri));
+            }
+            path = path.resolve(name).normalize();
+        }
+        return path;
     }
 
     /// Does not follow links in `subdirectory`, because they could lead to the files of another table.
@@ -164,5 +191,9 @@ final class LocalFileSource implements FileSource {
         BasicFileAttributes attributes = Files.readAttributes(realPath, BasicFileAttributes.class);
         return new SourceFile(
                 uri, attributes.size(), attributes.lastModifiedTime().toString());
+    }
+
+    private static long readChangeTimeNanos(Path path) throws IOException {
+        return ((FileTime) Files.getAttribute(path, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 }

@@ -5,9 +5,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -22,8 +19,8 @@ final class PathPattern {
 
     private static final CharMatcher SPECIAL_CHARACTERS = CharMatcher.anyOf("*?[\\");
 
-    /// An escaped character, a character class, a directory named `**`, or one character.
-    private static final Pattern TOKEN = Pattern.compile("\\\\.|\\[[^]]*+]|(?<![^/])\\*\\*/|.", Pattern.DOTALL);
+    /// An escaped character, a character class, a directory named `**`, another `**`, or one character.
+    private static final Pattern TOKEN = Pattern.compile("\\\\.|\\[[^]]*+]|(?<![^/])\\*\\*/|\\*\\*|.", Pattern.DOTALL);
 
     /// The kinds of name that would double rows or load half of one. Spark, Hive and Impala stage output under a
     /// leading `.` or `_`, but `_name=value` is a partition. Copy tools mark an incomplete file with a suffix.
@@ -33,10 +30,10 @@ final class PathPattern {
             Pattern.compile("\\.(_COPYING_|tmp|inprogress|filepart|crdownload)$")
                     .asPredicate());
 
-    private record NamePattern(String text, PathMatcher matcher) {}
+    private record NamePattern(String text, Pattern matcher) {}
 
     private final String pattern;
-    private final PathMatcher matcher;
+    private final Pattern matcher;
     private final int wildcardNameStart;
     private final List<NamePattern> wildcardNames;
 
@@ -79,7 +76,7 @@ final class PathPattern {
 
     boolean matchesPath(String path) {
         return !path.endsWith("/")
-                && matcher.matches(Path.of(path))
+                && matcher.matcher(CharMatcher.is('/').collapseFrom(path, '/')).matches()
                 && Splitter.on('/')
                         .splitToStream(path.substring(wildcardNameStart))
                         .allMatch(this::acceptsName);
@@ -90,25 +87,43 @@ final class PathPattern {
         return HIDDEN_NAME_RULES.stream()
                 .filter(rule -> rule.test(name))
                 .allMatch(rule -> wildcardNames.stream()
-                        .anyMatch(stated ->
-                                rule.test(stated.text()) && stated.matcher().matches(Path.of(name))));
+                        .anyMatch(stated -> rule.test(stated.text())
+                                && stated.matcher().matcher(name).matches()));
     }
 
-    private static PathMatcher compileGlob(String pattern) {
-        String glob =
-                splitTokens(pattern).stream().map(PathPattern::translateToken).collect(Collectors.joining());
+    /// The JDK's globs do not serve, because their `**` stops at a line terminator in a name.
+    private static Pattern compileGlob(String pattern) {
+        String regex = splitTokens(pattern).stream()
+                .map(token -> translateToken(pattern, token))
+                .collect(Collectors.joining());
         try {
-            return FileSystems.getDefault().getPathMatcher("glob:" + glob);
+            return Pattern.compile(regex, Pattern.DOTALL);
         } catch (PatternSyntaxException failure) {
             throw createSyntaxError(pattern, failure.getDescription());
         }
     }
 
-    /// Unlike a shell, the JDK reads `^` as a member of the class, and requires a directory for `**/`.
-    private static String translateToken(String token) {
-        if (token.startsWith("[^")) {
-            return "[!" + token.substring(2);
-        }
-        return token.equals("**/") ? "{**/,}" : token;
+    private static String translateToken(String pattern, String token) {
+        return switch (token) {
+            case "**/" -> "(?:.*/)?";
+            case "**" -> ".*";
+            case "*" -> "[^/]*";
+            case "?" -> "[^/]";
+            case "[", "[]", "[^]", "[!]", "\\" -> throw createSyntaxError(pattern, "'" + token + "' is incomplete");
+            default ->
+                token.startsWith("[") ? translateClass(token) : quoteCodePoint(token.codePointBefore(token.length()));
+        };
+    }
+
+    private static String translateClass(String token) {
+        boolean isNegated = token.startsWith("[^") || token.startsWith("[!");
+        return token.substring(isNegated ? 2 : 1, token.length() - 1)
+                .codePoints()
+                .mapToObj(codePoint -> codePoint == '-' ? "-" : quoteCodePoint(codePoint))
+                .collect(Collectors.joining("", isNegated ? "(?!/)[^" : "(?!/)[", "]"));
+    }
+
+    private static String quoteCodePoint(int codePoint) {
+        return "\\x{" + Integer.toHexString(codePoint) + "}";
     }
 }

@@ -3,12 +3,15 @@ package io.cinder.load.file;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,8 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -119,18 +124,33 @@ final class S3FileSource implements FileSource {
     public List<SourceFile> listFiles(String pattern, int maxCount) throws IOException {
         Location location = Location.parse(pattern);
         var keyPattern = new PathPattern(location.key());
+        List<SourceFile> files = new ArrayList<>();
+        ListObjectsV2Request request = ListObjectsV2Request.builder()
+                .bucket(location.bucket())
+                .prefix(keyPattern.getLiteralPrefix())
+                .build();
         try {
-            return client
-                    .listObjectsV2Paginator(
-                            request -> request.bucket(location.bucket()).prefix(keyPattern.getLiteralPrefix()))
-                    .contents()
-                    .stream()
-                    .filter(object -> keyPattern.matchesPath(object.key()))
-                    .limit(maxCount)
-                    .map(object -> new SourceFile(
-                            "s3://" + location.bucket() + "/" + object.key(), object.size(), object.eTag()))
-                    .toList();
-        } catch (SdkException failure) {
+            while (true) {
+                ListObjectsV2Response page = client.listObjectsV2(request);
+                page.contents().stream()
+                        .filter(object -> keyPattern.matchesPath(object.key()))
+                        .limit((long) maxCount - files.size())
+                        .forEach(object -> files.add(new SourceFile(
+                                "s3://" + location.bucket() + "/" + object.key(), object.size(), object.eTag())));
+                // The SDK reads an empty response as a page without a token, so only IsTruncated proves the end.
+                if (files.size() == maxCount || Boolean.FALSE.equals(page.isTruncated())) {
+                    return files;
+                }
+                String token = page.nextContinuationToken();
+                if (token == null || token.isEmpty() || token.equals(request.continuationToken())) {
+                    throw new IOException(
+                            "The listing is incomplete: a page of ListObjectsV2 has IsTruncated=%s and no new NextContinuationToken"
+                                    .formatted(page.isTruncated()));
+                }
+                request = request.toBuilder().continuationToken(token).build();
+            }
+
+        } catch (SdkException | UncheckedIOException failure) {
             checkTransient(failure, "list", pattern);
             throw new IOException(failure.getMessage(), failure);
         }
@@ -147,7 +167,7 @@ final class S3FileSource implements FileSource {
                             .key(location.key())
                             .contentMD5(md5),
                     RequestBody.fromBytes(contents));
-        } catch (SdkException failure) {
+        } catch (SdkException | UncheckedIOException failure) {
             checkTransient(failure, "write", uri);
             throw new IOException(failure.getMessage(), failure);
         }
@@ -166,8 +186,11 @@ final class S3FileSource implements FileSource {
                 .ifMatch(file.version()))) {
             checkResponse(file, position, body.response());
             ByteStreams.readFully(body, target.array(), target.arrayOffset() + target.position(), target.remaining());
+            if (position + target.remaining() == file.sizeBytes() && body.read() >= 0) {
+                throw createSizeMismatch(file);
+            }
             target.position(target.limit());
-        } catch (SdkException failure) {
+        } catch (SdkException | UncheckedIOException failure) {
             if (failure instanceof S3Exception refusal && CHANGED_OBJECT_STATUSES.contains(refusal.statusCode())) {
                 throw new FileChangedException(file);
             }
@@ -180,7 +203,7 @@ final class S3FileSource implements FileSource {
         client.close();
     }
 
-    private static void checkTransient(SdkException failure, String operation, String uri) {
+    private static void checkTransient(RuntimeException failure, String operation, String uri) {
         if (failure instanceof S3Exception refusal
                 && refusal.statusCode() < MIN_SERVER_ERROR_STATUS
                 && !refusal.isThrottlingException()) {
@@ -201,6 +224,18 @@ final class S3FileSource implements FileSource {
             throw new IOException("The object store answered a read at position=%d with Content-Range: %s"
                     .formatted(position, response.contentRange()));
         }
+        String range = response.contentRange();
+        Long sizeBytes =
+                range == null ? response.contentLength() : Longs.tryParse(range.substring(range.indexOf('/') + 1));
+        if (sizeBytes != null && sizeBytes != file.sizeBytes()) {
+            throw createSizeMismatch(file);
+        }
+    }
+
+    private static IOException createSizeMismatch(SourceFile file) {
+        return new IOException(
+                "The object store listed sizeBytes=%d, but returned an object of another size; if it decompresses the object, remove its Content-Encoding"
+                        .formatted(file.sizeBytes()));
     }
 
     private static void checkNames(Map<String, String> properties) {

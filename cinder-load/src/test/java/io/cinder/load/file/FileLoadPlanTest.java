@@ -11,6 +11,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,14 @@ class FileLoadPlanTest {
                 .hasMessageContainingAll("twice", "/f1", "/symbolic1");
         assertThatThrownBy(() -> listNames(describeFiles("f2", Map.of()), describeFiles("hard2", Map.of())))
                 .hasMessageContainingAll("twice", "/f2", "/hard2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"file:///city=Z%FCrich/a.csv", "file:///city=none/city=50%/a.csv"})
+    void refusesPathValueWithInvalidEncoding(String uri) {
+        assertThatThrownBy(() -> FileOptions.createEncoder(
+                        Map.of(FileOptions.COLUMNS_FROM_PATH, "city"), TABLE, uri, Instant.EPOCH))
+                .hasMessageContaining("percent-encoded UTF-8");
     }
 
     private DataDescription describeFiles(String pattern, Map<String, String> options) {

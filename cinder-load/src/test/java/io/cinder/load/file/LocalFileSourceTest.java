@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.protocol.fileload.SourceFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +85,41 @@ class LocalFileSourceTest {
         assertThatThrownBy(() -> listNames(pattern))
                 .isInstanceOf(CinderException.class)
                 .hasMessageContaining("import directory");
+    }
+
+    @Test
+    void matchesDirectoryNameWithLineTerminator() throws IOException {
+        Files.writeString(
+                Files.createDirectory(importDirectory.resolve("day/late/08\r")).resolve("e.csv"), "1\n");
+
+        assertThat(listNames("day/late/**/*.csv")).containsExactlyInAnyOrder("day/late/c.csv", "day/late/08\r/e.csv");
+    }
+
+    @Test
+    void refusesParentOfSymbolicLink() throws IOException {
+        Files.createSymbolicLink(importDirectory.resolve("day/late/link"), importDirectory.resolve("day"));
+
+        assertThat(listNames("latest/late/../a.csv")).containsExactly("latest/a.csv");
+        assertThatThrownBy(() -> listNames("day/late/link/../c.csv")).hasMessageContaining("symbolic link");
+    }
+
+    @Test
+    void detectsReplacementWithTheSameSizeAndModificationTime() throws IOException {
+        Path path = importDirectory.resolve("day/a.csv");
+        var source = new LocalFileSource(importDirectory);
+        SourceFile file =
+                source.limitChangeTime(source.listFiles("file://" + path, 1).getFirst());
+        source.readRange(file, 0, ByteBuffer.allocate(2));
+
+        FileTime modificationTime = Files.getLastModifiedTime(path);
+        // The clock of a file system advances in ticks.
+        do {
+            Files.writeString(path, "2\n");
+        } while (Files.getLastModifiedTime(path).to(TimeUnit.NANOSECONDS) <= file.maxChangeTimeNanos());
+        Files.setLastModifiedTime(path, modificationTime);
+
+        assertThatThrownBy(() -> source.readRange(file, 0, ByteBuffer.allocate(2)))
+                .isInstanceOf(FileChangedException.class);
     }
 
     private List<String> listNames(String pattern) throws IOException {

@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// Reads from a store that ignores `Range`, and `If-Match` too unless its value is `"refused"`.
 class S3FileSourceTest {
+    private final Queue<String> listingPages = new ConcurrentLinkedQueue<>();
     private HttpServer server;
     private S3FileSource source;
 
@@ -26,6 +29,11 @@ class S3FileSourceTest {
     void startStore() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
             try (exchange) {
+                if (exchange.getRequestURI().getQuery() != null) {
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(listingPages.remove().getBytes(UTF_8));
+                    return;
+                }
                 boolean isRefused =
                         exchange.getRequestHeaders().getFirst("If-Match").equals("refused");
                 exchange.getResponseHeaders().set("ETag", "\"current\"");
@@ -63,6 +71,26 @@ class S3FileSourceTest {
     void refusesBytesFromAnotherPosition() throws IOException {
         assertThat(readLine("current", 0)).isEqualTo("1\n");
         assertThatThrownBy(() -> readLine("current", 2)).hasMessageContaining("position=2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"})
+    void refusesIncompleteListing(String secondPage) {
+        listingPages.add("""
+                <ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken>
+                <Contents><Key>a.csv</Key><Size>4</Size><ETag>current</ETag></Contents></ListBucketResult>""");
+        listingPages.add(secondPage);
+
+        assertThatThrownBy(() -> source.listFiles("s3://exports/*.csv", 10))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("incomplete");
+    }
+
+    @Test
+    void refusesBodyThatExceedsTheListedSize() {
+        assertThatThrownBy(() ->
+                        source.readRange(new SourceFile("s3://exports/a.csv", 3, "current"), 0, ByteBuffer.allocate(3)))
+                .hasMessageContaining("sizeBytes=3");
     }
 
     private String readLine(String version, long position) throws IOException {

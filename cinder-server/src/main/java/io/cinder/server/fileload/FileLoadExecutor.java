@@ -12,8 +12,10 @@ import io.cinder.load.transaction.TransactionFactory;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.FileLoadStatus;
+import io.cinder.protocol.fileload.InputFile;
 import io.cinder.protocol.fileload.ListFileLoads;
 import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.AbortTransaction;
@@ -84,7 +86,9 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 .toList();
         descriptions.forEach(description -> JobOptions.checkEnabled(description.options(), context));
         Map<String, String> sourceProperties = cipher.encryptValues(load.sourceProperties(), _ -> true);
+        boolean hasLevel3 = context.readCatalog().featureLevel() >= FeatureLevel.LEVEL_3;
         FileLoadPlan plan;
+        List<InputFile> files;
         try (FileSource source = sources.openSource(sourceProperties)) {
             plan = FileLoadPlan.create(
                     restrictSource(
@@ -95,6 +99,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                     descriptions,
                     table.definition(),
                     overwrite == null ? "append" : "overwrite " + overwrite.partitionKeys());
+            files = hasLevel3 ? plan.limitChangeTimes(source) : plan.files();
         }
         var spec = new FileLoadSpec(
                 plan.inputOptions(),
@@ -113,7 +118,13 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())));
         CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
                 .load();
-        context.callCoordinator(new SubmitFileLoad(UUID.randomUUID(), begin, spec, plan.files(), plan.fingerprint()));
+        context.callCoordinator(new SubmitFileLoad(
+                UUID.randomUUID(),
+                begin,
+                spec,
+                files,
+                hasLevel3 ? plan.computeVersion2Fingerprint() : plan.fingerprint(),
+                hasLevel3 ? plan.fingerprint() : null));
         context.getSession().recordWrite();
         return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
     }

@@ -215,6 +215,17 @@ class FileLoadTest {
     }
 
     @Test
+    void reportsConflictForAnotherEncoding() throws IOException {
+        writeFile("a.csv", "1,2027-01-01,caf\u00e9\n");
+        String statement =
+                "LOAD LABEL nightly (DATA INFILE ('DIRECTORY/a.csv') INTO TABLE sales) PROPERTIES ('encoding' = 'latin1')";
+
+        assertThat(runJob(statement).state()).isEqualTo("FINISHED");
+        assertThat(runJob(statement.replace("latin1", "ISO-8859-1")).state()).isEqualTo("FINISHED");
+        assertThatThrownBy(() -> runJob(statement.replace("latin1", "UTF-8"))).hasMessageContaining("other options");
+    }
+
+    @Test
     void revealsOnlyFilesOfItsTableToUserWithLoadPrivilege() throws IOException {
         writeFile("salaries/a.csv", "confidential,2027-01-01,\n");
         writeFile("sales/a.csv", "1,2027-01-01,\n");
