@@ -99,8 +99,10 @@ final class PieceBuilder {
         long remainingBytes = Math.max(0, bufferedBytes - maxBytes);
         while (bufferedBytes > remainingBytes) {
             Map.Entry<PieceId, Queue<ByteBuffer>> bucket = requireNonNull(segmentsByBucket.firstEntry());
-            PieceId id = lastPieceIds.merge(bucket.getKey(), bucket.getKey(), (last, _) -> last.getNext());
-            pieces.add(new StagePieces.Piece(id, mergeSegments(bucket.getValue(), workspace)));
+            for (ByteBuffer bytes : mergeSegments(bucket.getValue(), workspace)) {
+                PieceId id = lastPieceIds.merge(bucket.getKey(), bucket.getKey(), (last, _) -> last.getNext());
+                pieces.add(new StagePieces.Piece(id, bytes));
+            }
             if (bucket.getValue().isEmpty()) {
                 segmentsByBucket.pollFirstEntry();
             }
@@ -108,7 +110,7 @@ final class PieceBuilder {
         return pieces;
     }
 
-    private ByteBuffer mergeSegments(Queue<ByteBuffer> segments, TaskWorkspace workspace) {
+    private List<ByteBuffer> mergeSegments(Queue<ByteBuffer> segments, TaskWorkspace workspace) {
         List<ByteBuffer> inputs = new ArrayList<>();
         int inputBytes = 0;
         while (!segments.isEmpty() && inputs.size() < MAX_FAN_IN && inputBytes < TARGET_PIECE_BYTES) {
@@ -118,7 +120,7 @@ final class PieceBuilder {
         bufferedBytes -= inputBytes + (long) inputs.size() * SEGMENT_OVERHEAD_BYTES;
         // A single segment needs no merge, but the arena may be reused while its piece is in transit.
         return inputs.size() == 1
-                ? ByteBuffer.allocate(inputBytes).put(inputs.getFirst()).flip()
+                ? List.of(ByteBuffer.allocate(inputBytes).put(inputs.getFirst()).flip())
                 : workspace.mergeSegments(schema, inputs);
     }
 }

@@ -10,7 +10,9 @@ import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
+import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,8 +53,8 @@ public final class TaskWorkspace {
         return chunkBytes;
     }
 
-    /// Merges load segments of one tablet into one.
-    public ByteBuffer mergeSegments(TableSchema schema, List<ByteBuffer> segments) {
+    /// Merges load segments of one tablet into one, or into several if one would be much larger.
+    public List<ByteBuffer> mergeSegments(TableSchema schema, List<ByteBuffer> segments) {
         return merger.get().mergeInMemory(schema, segments);
     }
 
@@ -62,19 +64,21 @@ public final class TaskWorkspace {
         Multimaps.index(segments, segment -> new Bucket(segment.partitionKey(), segment.bucketIndex()))
                 .asMap()
                 .forEach((bucket, group) -> {
-                    ByteBuffer bytes = mergeSegments(
-                            schema, group.stream().map(EncodedSegment::bytes).toList());
-                    // A merge allocates by the size of its inputs, which for tiny segments is mostly overhead.
-                    if (bytes.arrayOffset() + bytes.limit() < bytes.array().length / 4 * 3) {
-                        bytes = ByteBuffer.allocate(bytes.remaining())
-                                .put(bytes)
-                                .flip();
+                    for (ByteBuffer bytes : mergeSegments(
+                            schema, group.stream().map(EncodedSegment::bytes).toList())) {
+                        // A merge allocates by the size of its inputs, which for tiny segments is mostly overhead.
+                        if (bytes.arrayOffset() + bytes.limit() < bytes.array().length / 4 * 3) {
+                            bytes = ByteBuffer.allocate(bytes.remaining())
+                                    .put(bytes)
+                                    .flip();
+                        }
+                        merged.add(new EncodedSegment(
+                                bucket.partitionKey(),
+                                bucket.index(),
+                                Math.toIntExact(
+                                        Segment.open(SegmentSource.of(bytes)).getRowCount()),
+                                bytes));
                     }
-                    merged.add(new EncodedSegment(
-                            bucket.partitionKey(),
-                            bucket.index(),
-                            group.stream().mapToInt(EncodedSegment::rowCount).sum(),
-                            bytes));
                 });
         return merged;
     }

@@ -83,12 +83,17 @@ record Checkpoint(
         }
     }
 
-    record RowsetEntry(long[] versionRanges, @Nullable TransactionId loadTransactionId, List<SegmentEntry> segments) {
+    record RowsetEntry(
+            long[] versionRanges,
+            @Nullable TransactionId loadTransactionId,
+            List<SegmentEntry> segments,
+            boolean isUnmergeable) {
         static RowsetEntry of(Rowset rowset) {
             return new RowsetEntry(
                     rowset.getVersions().toArray(),
                     rowset.getLoadTransactionId(),
-                    Lists.transform(rowset.getSegments(), SegmentEntry::of));
+                    Lists.transform(rowset.getSegments(), SegmentEntry::of),
+                    rowset.isUnmergeable());
         }
     }
 

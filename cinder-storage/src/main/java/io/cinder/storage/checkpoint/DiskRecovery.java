@@ -116,7 +116,8 @@ record DiskRecovery(
         entry.segments()
                 .forEach(location -> location.findSegment(disk.getFileTable()).ifPresent(segments::add));
         if (segments.size() == entry.segments().size()) {
-            return Optional.of(new Rowset(versions, entry.loadTransactionId(), segments));
+            return Optional.of(
+                    new Rowset(versions, entry.loadTransactionId(), segments).withUnmergeable(entry.isUnmergeable()));
         }
         LOG.error(
                 "Lost versions={} of tabletId={}: a file of disk={} is missing or truncated among locations={}",

@@ -130,7 +130,7 @@ final class CompactionPolicy {
 
     private SizeClass getSizeClass(Rowset rowset) {
         long sizeBytes = getMeanSegmentBytes(rowset);
-        if (sizeBytes >= config.maxMergeBytes() / 4) {
+        if (sizeBytes >= config.maxMergeBytes() / 4 || rowset.isUnmergeable()) {
             return SizeClass.FINAL;
         }
         return sizeBytes >= config.largeSegmentBytes() ? SizeClass.LARGE : SizeClass.SMALL;

@@ -14,7 +14,6 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.storage.compaction.CompactionPolicy.SizeClass;
 import io.cinder.storage.file.SegmentFileWriter;
-import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
@@ -27,7 +26,6 @@ import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -287,23 +285,20 @@ public final class Compactor {
     }
 
     private MergeResult mergeRowsets(TableSchema schema, Merge merge) throws IOException {
-        List<SegmentSelection> segments = new ArrayList<>();
-        merge.inputs().forEach(input -> segments.addAll(input.openSegments()));
-        List<StoredSegment> outputs = new ArrayList<>();
-        long rowCount = 0;
+        var output = new CompactionOutput(schema, mergers, merge.writer());
+        List<SegmentSelection> segments = output.openInputs(merge.inputs());
         try (MemoryReservation memory = memoryPool.openReservation("a compaction")) {
             for (List<SegmentSelection> inputs :
                     policy.partitionInputs(segments, reserveInputBytes(memory, segments))) {
-                rowCount += mergers.mergeSegments(schema, inputs, merge.writer());
-                outputs.add(merge.writer().finishSegment());
+                output.mergeInputs(inputs);
             }
         }
-        merge.writer().syncSegments();
-        boolean isSmall = outputs.size() == 1 && outputs.getFirst().getSizeBytes() <= MAX_ANNOUNCED_BYTES;
+        Rowset rowset = output.finishRowset(merge.versions());
+        boolean isSmall = rowset.getSegmentCount() == 1 && rowset.getSizeBytes() <= MAX_ANNOUNCED_BYTES;
         return new MergeResult(
-                new Rowset(merge.versions(), null, outputs),
-                rowCount,
-                isSmall ? outputs.getFirst().readAllBytes() : null);
+                rowset,
+                output.getRowCount(),
+                isSmall ? rowset.getSegments().getFirst().readAllBytes() : null);
     }
 
     /// Returns the input bytes that one merge may hold. While memory is scarce, merges are narrower but still run.

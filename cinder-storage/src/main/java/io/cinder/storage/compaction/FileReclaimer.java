@@ -174,7 +174,10 @@ public final class FileReclaimer {
 
     private void replaceRowset(Replica replica, Rowset rowset, List<StoredSegment> copies) {
         if (replica.containsRowset(rowset)) {
-            replicas.installRowset(replica, new Rowset(rowset.getVersions(), rowset.getLoadTransactionId(), copies));
+            replicas.installRowset(
+                    replica,
+                    new Rowset(rowset.getVersions(), rowset.getLoadTransactionId(), copies)
+                            .withUnmergeable(rowset.isUnmergeable()));
         }
     }
 

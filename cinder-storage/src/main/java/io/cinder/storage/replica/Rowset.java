@@ -23,17 +23,19 @@ public final class Rowset implements SegmentHolder {
     private final List<StoredSegment> segments;
     private final long sizeBytes;
     private final boolean predatesPurge;
+    private final boolean isUnmergeable;
 
     /// @param loadTransactionId the transaction of unmerged segments, which hold one version; null for merged ones
     public Rowset(VersionSet versions, @Nullable TransactionId loadTransactionId, List<StoredSegment> segments) {
-        this(versions, loadTransactionId, segments, /* predatesPurge= */ false);
+        this(versions, loadTransactionId, segments, /* predatesPurge= */ false, /* isUnmergeable= */ false);
     }
 
     private Rowset(
             VersionSet versions,
             @Nullable TransactionId loadTransactionId,
             List<StoredSegment> segments,
-            boolean predatesPurge) {
+            boolean predatesPurge,
+            boolean isUnmergeable) {
         checkArgument(!versions.isEmpty() && !segments.isEmpty(), "Empty rowset with versions=%s", versions);
         this.versions = versions;
         this.loadTransactionId = loadTransactionId;
@@ -44,6 +46,7 @@ public final class Rowset implements SegmentHolder {
         }
         this.sizeBytes = totalBytes;
         this.predatesPurge = predatesPurge;
+        this.isUnmergeable = isUnmergeable;
     }
 
     public VersionSet getVersions() {
@@ -87,13 +90,22 @@ public final class Rowset implements SegmentHolder {
     }
 
     public Rowset markPredatingPurge() {
-        return new Rowset(versions, loadTransactionId, segments, /* predatesPurge= */ true);
+        return new Rowset(versions, loadTransactionId, segments, /* predatesPurge= */ true, isUnmergeable);
+    }
+
+    /// Returns whether merging its segments would multiply their size, so that compaction skips them.
+    public boolean isUnmergeable() {
+        return isUnmergeable;
+    }
+
+    public Rowset withUnmergeable(boolean unmergeable) {
+        return new Rowset(versions, loadTransactionId, segments, predatesPurge, unmergeable);
     }
 
     Rowset withVersions(VersionSet visibleVersions) {
         return visibleVersions.equals(versions)
                 ? this
-                : new Rowset(visibleVersions, loadTransactionId, segments, predatesPurge);
+                : new Rowset(visibleVersions, loadTransactionId, segments, predatesPurge, isUnmergeable);
     }
 
     private Segment readFooter(StoredSegment stored) {

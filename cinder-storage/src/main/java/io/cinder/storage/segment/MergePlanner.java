@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,23 @@ public final class MergePlanner {
     /// Holds 32 MiB of pieces and as much of decoded strings, so that one merge gives a segment of the final size.
     private static final long SHARED_PIECES_MEMORY_BYTES = 64 << 20;
 
+    /// See [MergeGrowthException].
+    private static final int MAX_GROWTH_FACTOR = 4;
+
     private MergePlanner() {}
+
+    /// Divides the inputs of a merge that has ended with a [MergeGrowthException].
+    public static <T> List<List<T>> halveInputs(List<T> inputs) {
+        return Lists.partition(inputs, Math.ceilDiv(inputs.size(), 2));
+    }
+
+    /// Returns the limit for the decoded strings of all row groups of a merge's output.
+    static long computeMaxStringBytes(List<Segment> inputs) {
+        long inputBytes = inputs.stream()
+                .mapToLong(input -> input.getRowGroupCount() * input.getMaxRowGroupBytes())
+                .sum();
+        return inputs.size() == 1 ? Long.MAX_VALUE : MAX_GROWTH_FACTOR * (inputBytes + RowGroup.MAX_STRING_BYTES);
+    }
 
     /// Opens the segments of one load and tablet, and divides them with [#partitionInputs]. It blocks.
     public static List<List<Segment>> partitionLoadSegments(List<? extends SegmentSource> sources) {

@@ -35,6 +35,9 @@ public final class SegmentMerger {
     /// Fewer rows take one or two rounds, which sort their strings hardly more often than a merged dictionary does.
     private static final int MIN_MERGED_DICTIONARY_ROW_COUNT = 100_000;
 
+    /// The row groups that are encoded together may always hold this many bytes of strings.
+    private static final long MIN_BATCH_STRING_BYTES = 6L * RowGroup.MAX_STRING_BYTES;
+
     private final RowSorter sorter = new RowSorter();
     private ByteWriter encoded = new ByteWriter();
     private SegmentWriter writer = new SegmentWriter(encoded);
@@ -46,6 +49,8 @@ public final class SegmentMerger {
 
     /// Writes the selected rows of `inputs` with their versions and the columns of `tableSchema`, and returns the
     /// versions.
+    ///
+    /// @throws MergeGrowthException after part of the segment has been written
     public List<SegmentVersion> mergeSegments(
             TableSchema tableSchema, List<SegmentSelection> inputs, SegmentOutput output) throws IOException {
         TableSchema schema = selectOutputSchema(tableSchema, inputs);
@@ -57,6 +62,7 @@ public final class SegmentMerger {
                 columns,
                 inputs,
                 versions.stream().mapToLong(SegmentVersion::rowCount).sum(),
+                MergePlanner.computeMaxStringBytes(Lists.transform(inputs, SegmentSelection::segment)),
                 output);
         long minSnapshot = inputs.stream()
                 .mapToLong(input -> input.segment().getMinSnapshot())
@@ -69,36 +75,64 @@ public final class SegmentMerger {
     /// Writes the rows of load segments as one load segment, and returns their count.
     public long mergeLoadSegments(TableSchema tableSchema, List<Segment> segments, SegmentOutput output)
             throws IOException {
+        return mergeLoadSegments(tableSchema, segments, Long.MAX_VALUE, output);
+    }
+
+    private long mergeLoadSegments(
+            TableSchema tableSchema, List<Segment> segments, long maxStringBytes, SegmentOutput output)
+            throws IOException {
         // The binding only makes the rows selectable.
         List<SegmentSelection> inputs = segments.stream()
                 .map(segment -> new SegmentSelection(segment.bindVersion(1, new TransactionId(0)), VersionSet.ALL))
                 .toList();
         TableSchema schema = selectOutputSchema(tableSchema, inputs);
         long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
-        writeRows(schema, schema.columns(), inputs, rowCount, output);
+        writeRows(schema, schema.columns(), inputs, rowCount, maxStringBytes, output);
         finishSegment(schema, schema.columns(), List.of(), /* minSnapshot= */ 0, output);
         return rowCount;
     }
 
-    /// Merges any number of load segments into one. That takes several passes if their decoded strings are large.
-    public ByteBuffer mergeInMemory(TableSchema schema, List<ByteBuffer> segments) {
-        List<ByteBuffer> remaining = segments;
-        while (remaining.size() > 1) {
-            remaining = MergePlanner.partitionLoadSegments(Lists.transform(remaining, SegmentSource::of)).stream()
-                    .map(inputs -> mergeToArray(schema, inputs))
+    /// Merges any number of load segments into one, or into several to avoid a [MergeGrowthException]. That takes
+    /// several passes if their decoded strings are large.
+    public List<ByteBuffer> mergeInMemory(TableSchema schema, List<ByteBuffer> segments) {
+        if (segments.size() == 1) {
+            return segments;
+        }
+        long maxStringBytes = MergePlanner.computeMaxStringBytes(
+                Lists.transform(segments, bytes -> Segment.open(SegmentSource.of(bytes))));
+        try {
+            return mergeInPasses(schema, segments, maxStringBytes);
+        } catch (MergeGrowthException _) {
+            return MergePlanner.halveInputs(segments).stream()
+                    .flatMap(half -> mergeInMemory(schema, half).stream())
                     .toList();
         }
-        return remaining.getFirst();
     }
 
-    private ByteBuffer mergeToArray(TableSchema schema, List<Segment> inputs) {
+    private List<ByteBuffer> mergeInPasses(TableSchema schema, List<ByteBuffer> segments, long maxStringBytes) {
+        List<ByteBuffer> remaining = segments;
+        while (remaining.size() > 1) {
+            List<List<Segment>> merges =
+                    MergePlanner.partitionLoadSegments(Lists.transform(remaining, SegmentSource::of));
+            remaining = merges.stream()
+                    .map(inputs -> mergeToArray(
+                            schema, inputs, Math.min(maxStringBytes, MergePlanner.computeMaxStringBytes(inputs))))
+                    .toList();
+        }
+        return remaining;
+    }
+
+    private ByteBuffer mergeToArray(TableSchema schema, List<Segment> inputs, long maxStringBytes) {
         var merged = new ByteWriter();
         long inputBytes = inputs.stream().mapToLong(Segment::getSizeBytes).sum();
         // Merged blocks have wider ranges of values, so the output is often a little larger.
         merged.reserveBytes(Math.toIntExact(inputBytes + inputBytes / 8));
         try {
             mergeLoadSegments(
-                    schema, inputs, bytes -> merged.writeBytes(bytes.array(), bytes.arrayOffset(), bytes.remaining()));
+                    schema,
+                    inputs,
+                    maxStringBytes,
+                    bytes -> merged.writeBytes(bytes.array(), bytes.arrayOffset(), bytes.remaining()));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -116,6 +150,7 @@ public final class SegmentMerger {
             List<Column> columns,
             List<SegmentSelection> inputs,
             long expectedRowCount,
+            long maxStringBytes,
             SegmentOutput output)
             throws IOException {
         MergeBuffer buffer = prepareBuffer(schema, columns);
@@ -133,7 +168,7 @@ public final class SegmentMerger {
             fillBuffer(buffer, unfinished, schema.hasSharedTablets() ? 2 : 1);
             List<MergeBlock> remainingBlocks = buffer.selectRows(
                     unfinished.isEmpty() ? null : unfinished.element().lastKey());
-            writeSelectedRows(schema, buffer, output);
+            writeSelectedRows(schema, buffer, maxStringBytes, output);
             rowCount += buffer.getSelectedCount();
             buffer.clear();
             remainingBlocks.forEach(buffer::addBlock);
@@ -219,7 +254,8 @@ public final class SegmentMerger {
         }
     }
 
-    private void writeSelectedRows(TableSchema schema, MergeBuffer buffer, SegmentOutput output) throws IOException {
+    private void writeSelectedRows(TableSchema schema, MergeBuffer buffer, long maxStringBytes, SegmentOutput output)
+            throws IOException {
         SortedBatch sorted = sorter.sortRows(
                 schema,
                 buffer.getRows(),
@@ -229,11 +265,25 @@ public final class SegmentMerger {
                 buffer::hasMergedDictionary);
         hasHeldLongStrings |= buffer.getStringBytes() > RowGroup.MAX_STRING_BYTES;
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, buffer.getSelectedCount());
-        writer.encodeRowGroups(schema, sorted, rowGroups, buffer::loadColumn);
-        for (RowGroup rowGroup : rowGroups) {
-            writer.writeRowGroup(schema, sorted, rowGroup);
-            flushOutput(output);
+        for (List<RowGroup> batch : Lists.partition(rowGroups, computeBatchRowGroupCount(sorted))) {
+            writer.encodeRowGroups(schema, sorted, batch, buffer::loadColumn);
+            for (RowGroup rowGroup : batch) {
+                writer.writeRowGroup(schema, sorted, rowGroup);
+                if (writer.getStringBytes() > maxStringBytes) {
+                    releaseScratchMemory();
+                    throw new MergeGrowthException(maxStringBytes);
+                }
+                flushOutput(output);
+            }
         }
+    }
+
+    /// Returns how many row groups may be encoded together, although each may repeat the strings of the others.
+    private static int computeBatchRowGroupCount(SortedBatch sorted) {
+        long totalBytes = RowGroup.getStringBytes(sorted.batch(), _ -> false);
+        long limitedBytes = RowGroup.getStringBytes(sorted.batch(), sorted.hasMergedDictionary());
+        long rowGroupBytes = totalBytes - limitedBytes + Math.min(limitedBytes, RowGroup.MAX_STRING_BYTES);
+        return Math.toIntExact(Math.max(MIN_BATCH_STRING_BYTES, 2 * totalBytes) / Math.max(1, rowGroupBytes));
     }
 
     private void finishSegment(
@@ -246,12 +296,16 @@ public final class SegmentMerger {
         writer.finishSegment(schema, columns, versions, minSnapshot);
         flushOutput(output);
         if (hasHeldLongStrings) {
-            // Idle mergers are pooled, and no budget covers their scratch memory.
-            hasHeldLongStrings = false;
-            lastBuffer = null;
-            encoded = new ByteWriter();
-            writer = new SegmentWriter(encoded);
+            releaseScratchMemory();
         }
+    }
+
+    /// Idle mergers are pooled, and no budget covers their scratch memory.
+    private void releaseScratchMemory() {
+        hasHeldLongStrings = false;
+        lastBuffer = null;
+        encoded = new ByteWriter();
+        writer = new SegmentWriter(encoded);
     }
 
     private void flushOutput(SegmentOutput output) throws IOException {

@@ -19,6 +19,7 @@ final class SegmentWriter {
     private long rowCount;
     private int rowGroupCount;
     private long maxRowGroupBytes;
+    private long stringBytes;
 
     SegmentWriter(ByteWriter output) {
         this.output = output;
@@ -57,6 +58,12 @@ final class SegmentWriter {
         rowCount = 0;
         rowGroupCount = 0;
         maxRowGroupBytes = 0;
+        stringBytes = 0;
+    }
+
+    /// Returns the size of the decoded strings of all row groups of the current segment.
+    long getStringBytes() {
+        return stringBytes;
     }
 
     void writeRowGroup(TableSchema schema, SortedBatch sorted, RowGroup rowGroup) {
@@ -67,6 +74,7 @@ final class SegmentWriter {
             output.writeBytes(chunks.getBytes(), rowGroup.chunkOffsets()[columnIndex], length);
             rowGroupIndex.writeVarint(length);
             sizeBytes += (long) length + rowGroup.stringSizes()[columnIndex];
+            stringBytes += rowGroup.stringSizes()[columnIndex];
         }
         maxRowGroupBytes = Math.max(maxRowGroupBytes, sizeBytes);
         rowGroupCount++;

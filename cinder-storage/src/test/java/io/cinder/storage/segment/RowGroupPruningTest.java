@@ -32,7 +32,8 @@ class RowGroupPruningTest {
             for (int remaining = 1 + seed % 2; remaining > 0; remaining--) {
                 loads.add(encodeRows(schema, table.generateRows(random.nextInt(1, seed % 15 == 1 ? 60_000 : 2_000))));
             }
-            Segment segment = Segment.open(SegmentSource.of(new SegmentMerger().mergeInMemory(schema, loads)));
+            Segment segment = Segment.open(SegmentSource.of(
+                    new SegmentMerger().mergeInMemory(schema, loads).getFirst()));
 
             List<List<Object>> rows = RandomTable.readRows(segment, schema.columns());
             for (int index = 0, firstRow = 0; index < segment.getRowGroupCount(); index++) {
@@ -95,7 +96,9 @@ class RowGroupPruningTest {
     }
 
     private static boolean hasOnlyTabletBucketAfterMerge(TableSchema schema, ByteBuffer... inputs) {
-        return Segment.open(SegmentSource.of(new SegmentMerger().mergeInMemory(schema, List.of(inputs))))
+        return Segment.open(SegmentSource.of(new SegmentMerger()
+                        .mergeInMemory(schema, List.of(inputs))
+                        .getFirst()))
                 .hasOnlyTabletBucket();
     }
 

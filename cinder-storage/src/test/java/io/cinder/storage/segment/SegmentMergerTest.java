@@ -69,7 +69,8 @@ class SegmentMergerTest {
                         .bytes())
                 .toList();
 
-        Segment merged = Segment.open(SegmentSource.of(merger.mergeInMemory(schema, sources)));
+        Segment merged = Segment.open(
+                SegmentSource.of(merger.mergeInMemory(schema, sources).getFirst()));
 
         assertThat(merged.getRowGroupCount()).isGreaterThan(2);
         assertThat(RandomTable.readRows(merged, columns)).isEqualTo(rows);
@@ -104,7 +105,8 @@ class SegmentMergerTest {
         ByteBuffer source = encoder.encodeBatch(schema, batch).getFirst().bytes();
 
         Segment merged =
-                Segment.open(SegmentSource.of(merger.mergeInMemory(schema, Collections.nCopies(sourceCount, source))));
+                Segment.open(SegmentSource.of(merger.mergeInMemory(schema, Collections.nCopies(sourceCount, source))
+                        .getFirst()));
 
         assertThat(RandomTable.readRows(merged, List.of(key)))
                 .extracting(List::getFirst)

@@ -39,7 +39,9 @@ class StreamVerifierTest {
                 .encodeBatch(schema, RandomTable.createBatch(schema, table.generateRows(rowCount)))
                 .getFirst()
                 .bytes();
-        return merged ? new SegmentMerger().mergeInMemory(schema, List.of(load, load)) : load;
+        return merged
+                ? new SegmentMerger().mergeInMemory(schema, List.of(load, load)).getFirst()
+                : load;
     }
 
     private static void verifyStream(ByteBuffer stream, ByteBuffer stored) {

@@ -1,0 +1,74 @@
+package io.cinder.storage.compaction;
+
+import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.MergeGrowthException;
+import io.cinder.storage.segment.MergePlanner;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.VersionSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// Writes the segments of one compaction. It blocks, and one thread uses it.
+final class CompactionOutput {
+    private final TableSchema schema;
+    private final MergerPool mergers;
+    private final SegmentFileWriter writer;
+    private final Map<SegmentSelection, StoredSegment> copyableInputs = new HashMap<>();
+    private final List<StoredSegment> segments = new ArrayList<>();
+    private long rowCount;
+    private boolean isUnmergeable;
+
+    CompactionOutput(TableSchema schema, MergerPool mergers, SegmentFileWriter writer) {
+        this.schema = schema;
+        this.mergers = mergers;
+        this.writer = writer;
+    }
+
+    List<SegmentSelection> openInputs(List<Rowset> rowsets) {
+        List<SegmentSelection> inputs = new ArrayList<>();
+        for (Rowset rowset : rowsets) {
+            List<SegmentSelection> opened = rowset.openSegments();
+            inputs.addAll(opened);
+            for (int index = 0; index < opened.size(); index++) {
+                if (rowset.getLoadTransactionId() == null && opened.get(index).coversAllRows()) {
+                    copyableInputs.put(opened.get(index), rowset.getSegments().get(index));
+                }
+            }
+        }
+        return inputs;
+    }
+
+    /// Writes one segment, or several to avoid a [MergeGrowthException].
+    void mergeInputs(List<SegmentSelection> inputs) throws IOException {
+        StoredSegment unchanged = inputs.size() == 1 ? copyableInputs.get(inputs.getFirst()) : null;
+        if (unchanged != null) {
+            segments.add(writer.copySegment(unchanged));
+            return;
+        }
+        try {
+            rowCount += mergers.mergeSegments(schema, inputs, writer);
+            segments.add(writer.finishSegment());
+        } catch (MergeGrowthException _) {
+            writer.discardSegment();
+            isUnmergeable = true;
+            for (List<SegmentSelection> half : MergePlanner.halveInputs(inputs)) {
+                mergeInputs(half);
+            }
+        }
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    Rowset finishRowset(VersionSet versions) throws IOException {
+        writer.syncSegments();
+        return new Rowset(versions, null, segments).withUnmergeable(isUnmergeable);
+    }
+}
