@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /// Chooses the rowsets to merge, so that each row is rewritten as few times as a limit on the segment count allows.
 ///
@@ -83,7 +84,8 @@ final class CompactionPolicy {
     }
 
     /// Splits the segments of one compaction into merges within the limits on fan-in, size and memory.
-    List<List<SegmentSelection>> partitionInputs(List<SegmentSelection> segments, long maxMemoryBytes) {
+    List<List<SegmentSelection>> partitionInputs(
+            List<SegmentSelection> segments, ToLongFunction<SegmentSelection> inputSizer, long maxMemoryBytes) {
         int fanIn = Math.ceilDiv(segments.size(), Math.ceilDiv(segments.size(), config.maxFanIn()));
         List<List<SegmentSelection>> merges = new ArrayList<>();
         long mergeBytes = 0;
@@ -96,8 +98,7 @@ final class CompactionPolicy {
             mergeBytes += segment.segment().getSizeBytes();
         }
         return merges.stream()
-                .flatMap(inputs ->
-                        MergePlanner.partitionInputs(inputs, SegmentSelection::segment, maxMemoryBytes).stream())
+                .flatMap(inputs -> MergePlanner.partitionInputs(inputs, inputSizer, maxMemoryBytes).stream())
                 .toList();
     }
 

@@ -34,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the merges that [CompactionPolicy] selects, several at once on a hot replica. It belongs to the event loop.
@@ -287,9 +288,11 @@ public final class Compactor {
     private MergeResult mergeRowsets(TableSchema schema, Merge merge) throws IOException {
         var output = new CompactionOutput(schema, mergers, merge.writer());
         List<SegmentSelection> segments = output.openInputs(merge.inputs());
+        ToLongFunction<SegmentSelection> inputSizer = MergePlanner.createInputSizer(schema, segments);
         try (MemoryReservation memory = memoryPool.openReservation("a compaction")) {
-            for (List<SegmentSelection> inputs :
-                    policy.partitionInputs(segments, reserveInputBytes(memory, segments))) {
+            long maxInputBytes = reserveInputBytes(
+                    memory, segments.stream().mapToLong(inputSizer).sum());
+            for (List<SegmentSelection> inputs : policy.partitionInputs(segments, inputSizer, maxInputBytes)) {
                 output.mergeInputs(inputs);
             }
         }
@@ -302,8 +305,7 @@ public final class Compactor {
     }
 
     /// Returns the input bytes that one merge may hold. While memory is scarce, merges are narrower but still run.
-    private long reserveInputBytes(MemoryReservation memory, List<SegmentSelection> segments) {
-        long inputBytes = MergePlanner.sumRowGroupBytes(Lists.transform(segments, SegmentSelection::segment));
+    private long reserveInputBytes(MemoryReservation memory, long inputBytes) {
         long neededBytes = MergePlanner.INPUT_COPY_COUNT * Math.min(inputBytes, config.memoryBytes());
         return memory.addAvailableBytes(memoryPool.getGuaranteedBytes() / maxRunningCount, neededBytes)
                 / MergePlanner.INPUT_COPY_COUNT;

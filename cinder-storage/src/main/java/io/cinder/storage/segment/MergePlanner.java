@@ -1,10 +1,16 @@
 package io.cinder.storage.segment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /// Divides segments into merges whose memory is bounded.
 ///
@@ -19,6 +25,11 @@ public final class MergePlanner {
 
     /// Holds 32 MiB of pieces and as much of decoded strings, so that one merge gives a segment of the final size.
     private static final long SHARED_PIECES_MEMORY_BYTES = 64 << 20;
+
+    /// A third of the heap that the objects of one chunk take, without its blocks, and of one block.
+    private static final int CHUNK_OVERHEAD_BYTES = 64;
+
+    private static final int BLOCK_OVERHEAD_BYTES = 48;
 
     /// See [MergeGrowthException].
     private static final int MAX_GROWTH_FACTOR = 4;
@@ -49,7 +60,8 @@ public final class MergePlanner {
     }
 
     private static List<List<Segment>> partitionSources(List<? extends SegmentSource> sources, long maxMemoryBytes) {
-        return partitionInputs(sources.stream().map(Segment::open).toList(), segment -> segment, maxMemoryBytes);
+        return partitionInputs(
+                sources.stream().map(Segment::open).toList(), Segment::getMaxRowGroupBytes, maxMemoryBytes);
     }
 
     /// Returns the least `maxMemoryBytes` with which [#partitionInputs] keeps all `segments` in one merge.
@@ -57,13 +69,39 @@ public final class MergePlanner {
         return segments.stream().mapToLong(Segment::getMaxRowGroupBytes).sum();
     }
 
+    /// Returns the size of one row group of each of `inputs` in their merge. It includes the default values of the
+    /// columns that only newer inputs have.
+    public static ToLongFunction<SegmentSelection> createInputSizer(TableSchema schema, List<SegmentSelection> inputs) {
+        List<Column> columns = SegmentMerger.selectOutputSchema(schema, inputs).columns();
+        return input -> input.segment().getMaxRowGroupBytes() + estimateAddedColumnBytes(input.segment(), columns);
+    }
+
+    private static long estimateAddedColumnBytes(Segment segment, List<Column> columns) {
+        int rowCount = IntStream.range(0, segment.getRowGroupCount())
+                .map(segment::getRowCount)
+                .max()
+                .orElse(0);
+        long sizeBytes = 0;
+        for (Column column : columns) {
+            if (column.id() >= segment.getNextColumnId()) {
+                sizeBytes += CHUNK_OVERHEAD_BYTES
+                        + (long) BLOCK_OVERHEAD_BYTES * Math.ceilDiv(rowCount, Segment.BLOCK_ROW_COUNT);
+                if (column.type().getPhysicalType() == PhysicalType.STRING) {
+                    sizeBytes += (long) Integer.BYTES * Segment.getBlockSize(0, rowCount)
+                            + Strings.nullToEmpty(column.defaultValue()).getBytes(UTF_8).length;
+                }
+            }
+        }
+        return sizeBytes;
+    }
+
     /// Returns consecutive groups of `inputs`. All but the last have at least two, so repeated merges end with one.
     public static <T> List<List<T>> partitionInputs(
-            List<T> inputs, Function<? super T, Segment> getSegment, long maxMemoryBytes) {
+            List<T> inputs, ToLongFunction<? super T> getInputBytes, long maxMemoryBytes) {
         List<List<T>> merges = new ArrayList<>();
         long memoryBytes = 0;
         for (T input : inputs) {
-            long inputBytes = getSegment.apply(input).getMaxRowGroupBytes();
+            long inputBytes = getInputBytes.applyAsLong(input);
             if (merges.isEmpty()
                     || (memoryBytes + inputBytes > maxMemoryBytes
                             && merges.getLast().size() > 1)) {

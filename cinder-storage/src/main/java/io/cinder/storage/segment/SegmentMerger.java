@@ -140,9 +140,32 @@ public final class SegmentMerger {
     }
 
     /// The format follows the inputs and not this node's copy of the schema, which may be older or newer than they are.
-    private static TableSchema selectOutputSchema(TableSchema schema, List<SegmentSelection> inputs) {
-        return schema.withSharedTablets(
-                !inputs.stream().allMatch(input -> input.segment().hasOnlyTabletBucket()));
+    static TableSchema selectOutputSchema(TableSchema schema, List<SegmentSelection> inputs) {
+        int nextColumnId = inputs.stream()
+                .mapToInt(input -> input.segment().getNextColumnId())
+                .max()
+                .orElse(schema.getNextColumnId());
+        return omitLaterColumns(schema, nextColumnId)
+                .withSharedTablets(
+                        !inputs.stream().allMatch(input -> input.segment().hasOnlyTabletBucket()));
+    }
+
+    /// Returns a schema with at most `nextColumnId`, so that the omitted columns still read as their defaults.
+    static TableSchema omitLaterColumns(TableSchema schema, int nextColumnId) {
+        if (nextColumnId >= schema.getNextColumnId()) {
+            return schema;
+        }
+        List<Column> columns = schema.columns().stream()
+                .filter(column -> column.id() < nextColumnId)
+                .toList();
+        return new TableSchema(
+                nextColumnId - columns.size(),
+                columns,
+                schema.sortColumnIds(),
+                schema.hashColumnIds(),
+                schema.bucketCount(),
+                schema.partitioning(),
+                schema.hasSharedTablets());
     }
 
     private void writeRows(

@@ -85,10 +85,10 @@ class SegmentMergerTest {
         List<Segment> inputs = Collections.nCopies(7, segment);
 
         assertThat(segment.getSizeBytes()).isLessThan(1_000);
-        assertThat(MergePlanner.partitionInputs(inputs, input -> input, 350_000))
+        assertThat(MergePlanner.partitionInputs(inputs, Segment::getMaxRowGroupBytes, 350_000))
                 .map(List::size)
                 .containsExactly(3, 3, 1);
-        assertThat(MergePlanner.partitionInputs(inputs, input -> input, 1))
+        assertThat(MergePlanner.partitionInputs(inputs, Segment::getMaxRowGroupBytes, 1))
                 .map(List::size)
                 .containsExactly(2, 2, 2, 1);
     }
@@ -194,6 +194,34 @@ class SegmentMergerTest {
             readBytes.addAndGet(length);
             return delegate.readRange(offset, length);
         }
+    }
+
+    @Test
+    void omitsOrBudgetsAddedColumns() throws IOException {
+        var narrow = new TableSchema(
+                1, List.of(new Column(0, "id", DataType.BIGINT, false)), List.of(0), List.of(), 1, null);
+        TableSchema wide = narrow;
+        for (int index = 0; index < 700; index++) {
+            wide = wide.addColumn(new Column(0, "added_" + index, DataType.STRING, true, "default"));
+        }
+        Segment input = encodeVersion(narrow, Collections.nCopies(2_000, List.of(1L)), 1);
+
+        Segment merged = mergeSegments(wide, List.of(input), VersionSet.ALL);
+
+        assertThat(merged.getSizeBytes())
+                .isEqualTo(mergeSegments(narrow, List.of(input), VersionSet.ALL).getSizeBytes());
+        assertThat(RandomTable.readRows(
+                        merged, List.of(wide.columns().get(1), wide.columns().getLast())))
+                .containsOnly(List.of("default", "default"));
+
+        // Beside a newer input, each added column needs a code for each row of a block.
+        List<Object> row = new ArrayList<>(Collections.nCopies(700, "value"));
+        row.addFirst(1L);
+        var selection = new SegmentSelection(input, VersionSet.ALL);
+        var newer = new SegmentSelection(encodeVersion(wide, List.of(row), 2), VersionSet.ALL);
+        assertThat(MergePlanner.createInputSizer(wide, List.of(selection, newer))
+                        .applyAsLong(selection))
+                .isGreaterThan(700L * Integer.BYTES * Segment.BLOCK_ROW_COUNT);
     }
 
     private void checkMerges(int seed, int maxRowsPerLoad, boolean hasSharedTablets) throws IOException {
