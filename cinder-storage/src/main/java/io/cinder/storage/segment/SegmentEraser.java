@@ -32,7 +32,8 @@ public final class SegmentEraser {
     private int nextRowGroupIndex;
 
     public SegmentEraser(TableSchema tableSchema, Segment segment) {
-        this.schema = deriveStoredSchema(tableSchema, segment);
+        this.schema =
+                SegmentMerger.selectOutputSchema(tableSchema, List.of(new SegmentSelection(segment, VersionSet.ALL)));
         this.segment = segment;
         columns = Stream.concat(schema.columns().stream(), Stream.of(Segment.VERSION_COLUMN))
                 .toList();
@@ -85,23 +86,6 @@ public final class SegmentEraser {
                 .toList();
         writer.finishSegment(schema, columns, entries, /* minSnapshot= */ 0);
         return Optional.of(ByteBuffer.wrap(encoded.copyContents()));
-    }
-
-    /// Omits the columns that were added after `segment` was written. The version is such that the output keeps the
-    /// `nextColumnId` of the input, so readers take those columns for added, and not for dropped.
-    private static TableSchema deriveStoredSchema(TableSchema tableSchema, Segment segment) {
-        int nextColumnId = Math.min(tableSchema.getNextColumnId(), segment.getNextColumnId());
-        List<Column> storedColumns = tableSchema.columns().stream()
-                .filter(column -> column.id() < nextColumnId)
-                .toList();
-        return new TableSchema(
-                nextColumnId - storedColumns.size(),
-                storedColumns,
-                tableSchema.sortColumnIds(),
-                tableSchema.hashColumnIds(),
-                tableSchema.bucketCount(),
-                tableSchema.partitioning(),
-                !segment.hasOnlyTabletBucket());
     }
 
     private void copyNextRowGroup(VersionSet versions, IntFunction<BitSet> erasedRows) {

@@ -151,7 +151,7 @@ public final class SegmentMerger {
     }
 
     /// Returns a schema with at most `nextColumnId`, so that the omitted columns still read as their defaults.
-    static TableSchema omitLaterColumns(TableSchema schema, int nextColumnId) {
+    private static TableSchema omitLaterColumns(TableSchema schema, int nextColumnId) {
         if (nextColumnId >= schema.getNextColumnId()) {
             return schema;
         }
