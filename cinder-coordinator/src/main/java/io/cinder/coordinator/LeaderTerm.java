@@ -132,7 +132,7 @@ final class LeaderTerm {
                         usage,
                         moves,
                         config.nodeTimeout()),
-                new StripePlanner(usage, config.targetTabletBytes()),
+                new StripePlanner(state.nodes(), usage, config.targetTabletBytes()),
                 new MoveSupervisor(
                         state.nodes(), state.tablets(), this::assessReplicas, moves, config.tabletRemovalDelay()),
                 routineTasks::runPass,

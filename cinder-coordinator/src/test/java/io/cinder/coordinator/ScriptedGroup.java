@@ -1,5 +1,6 @@
 package io.cinder.coordinator;
 
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.FirstEntries;
@@ -95,7 +96,14 @@ final class ScriptedGroup {
         return lastIndex;
     }
 
-    void startEpoch() {
+    /// Logs `command` without the checks that a leader makes before it proposes one.
+void applyCommand(Command<?> command) {
+ byte[] entry = FirstEntries.encodeNextEntry(ClusterState.loadState(getLeader().store(), CoordinatorConfig.DEFAULT).processor(), command);
+ lastIndex++;
+ members.forEach(member -> member.stateMachine().applyEntry(lastIndex, entry));
+}
+
+void startEpoch() {
         lastIndex = 1L << 40;
         members.forEach(member -> member.stateMachine().startEpoch(lastIndex));
         electReloadedLeader();

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.balance;
 
+import io.cinder.protocol.membership.NodeMembership;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
@@ -17,11 +18,15 @@ import java.util.List;
 public record MembershipCommands(NodeRegistry nodes, CatalogState catalog, TabletDirectory tablets) {
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(SetNodeMembership.class, this::setMembership);
+// A table's replica count can have grown since the node was decommissioned.
+handlers.addPrecondition(SetNodeMembership.class, command -> {
+ if (command.membership() == NodeMembership.REMOVED) { checkEnoughNodesRemain(getNamedNodes(command)); }
+});
     }
 
     private void setMembership(SetNodeMembership command) {
         List<NodeRecord> namedNodes =
-                command.nodeNames().stream().map(nodes::getNodeByName).toList();
+                getNamedNodes(command);
         switch (command.membership()) {
             case ACTIVE -> {}
             case DECOMMISSIONING -> checkEnoughNodesRemain(namedNodes);
@@ -30,7 +35,9 @@ public record MembershipCommands(NodeRegistry nodes, CatalogState catalog, Table
         namedNodes.forEach(node -> nodes.setMembership(node, command.membership()));
     }
 
-    private void checkEnoughNodesRemain(List<NodeRecord> leavingNodes) {
+    private List<NodeRecord> getNamedNodes(SetNodeMembership command) { return command.nodeNames().stream().map(nodes::getNodeByName).toList(); }
+
+private void checkEnoughNodesRemain(List<NodeRecord> leavingNodes) {
         long remainingCount = nodes.getNodes().stream()
                 .filter(node -> node.isActive() && !leavingNodes.contains(node))
                 .count();

@@ -29,7 +29,9 @@ final class DdlOutcomes {
         storedOutcomes.forEachValue(outcome -> outcomes.put(outcome.requestId(), outcome));
     }
 
-    CommandOutcome applyOnce(UUID requestId, Supplier<CommandOutcome> command) {
+    boolean hasOutcome(UUID requestId) { return outcomes.containsKey(requestId); }
+
+CommandOutcome applyOnce(UUID requestId, Supplier<CommandOutcome> command) {
         Outcome known = outcomes.get(requestId);
         if (known != null) {
             return Objects.requireNonNullElse(known.refusal(), new CommandOutcome.Applied(Empty.INSTANCE));

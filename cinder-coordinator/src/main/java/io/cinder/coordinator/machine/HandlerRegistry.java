@@ -18,7 +18,8 @@ import java.util.function.Function;
 /// The commands and reads of the replicated state, by request type. Each component registers its own.
 public final class HandlerRegistry {
     private final Map<Class<?>, Function<Object, ?>> handlers = new HashMap<>();
-    private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
+    private final Map<Class<?>, Consumer<Command<?>>> preconditions = new HashMap<>();
+private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
     private final List<Consumer<RequestService>> endpoints = new ArrayList<>();
 
     HandlerRegistry() {}
@@ -49,7 +50,16 @@ public final class HandlerRegistry {
         commandTypes.add(type);
     }
 
-    /// Registers a read. Its response must not share mutable objects with the state.
+    /// Registers a check that refuses commands which release 0.2.0 accepted. It throws a `CinderException`, and changes
+/// nothing.
+///
+/// From feature level 3, it runs before the command's handler. At earlier levels, logged commands must keep their
+/// effect, so the leader runs it before it proposes the command, without the effects of the entries in flight.
+public <C extends Command<?>> void addPrecondition(Class<C> type, Consumer<C> check) {
+ preconditions.merge(type, command -> check.accept(type.cast(command)), Consumer::andThen);
+}
+
+/// Registers a read. Its response must not share mutable objects with the state.
     public <R, Q extends LinearizableRead<R>> void addRead(Class<Q> type, Function<Q, R> handler) {
         addHandler(type, handler);
         endpoints.add(service -> service.serveRead(type));
@@ -60,7 +70,11 @@ public final class HandlerRegistry {
         return (R) requireNonNull(handlers.get(request.getClass())).apply(request);
     }
 
-    List<Class<? extends Command<?>>> getCommandTypes() {
+    boolean hasPreconditions(Command<?> command) { return preconditions.containsKey(command.getClass()); }
+
+void checkPreconditions(Command<?> command) { preconditions.getOrDefault(command.getClass(), _ -> {}).accept(command); }
+
+List<Class<? extends Command<?>>> getCommandTypes() {
         return commandTypes;
     }
 

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.machine;
 
+import java.util.concurrent.CompletableFuture;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.coordinator.LinearizableRead;
@@ -28,7 +29,7 @@ public final class RequestService {
     }
 
     <R, C extends Command<R>> void serveCommand(Class<C> type) {
-        rpc.registerHandler(type, command -> batcher.get().submitCommand(command));
+        rpc.registerHandler(type, this::submitCommand);
     }
 
     <R, Q extends LinearizableRead<R>> void serveRead(Class<Q> type) {
@@ -37,4 +38,13 @@ public final class RequestService {
                 read -> log.confirmLeadership()
                         .thenApply(_ -> processor.get().getHandlers().handleRequest(read)));
     }
+
+private <R> CompletableFuture<R> submitCommand(Command<R> command) {
+ if (!processor.get().needsCheckBeforeProposal(command)) { return batcher.get().submitCommand(command); }
+ // A deposed leader must not refuse a command because of its outdated state.
+ return log.confirmLeadership().thenCompose(_ -> {
+  if (processor.get().needsCheckBeforeProposal(command)) { processor.get().getHandlers().checkPreconditions(command); }
+  return batcher.get().submitCommand(command);
+ });
+}
 }

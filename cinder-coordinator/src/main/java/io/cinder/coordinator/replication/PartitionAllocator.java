@@ -31,7 +31,7 @@ public final class PartitionAllocator {
 
     /// Adds a stripe to a partition, if `lastTabletId` is still its last tablet.
     @TypeId(240)
-    record AddStripe(TabletId lastTabletId) implements Command<Empty> {}
+    public record AddStripe(TabletId lastTabletId) implements Command<Empty> {}
 
     private final StateStore store;
     private final NodeRegistry nodes;
@@ -102,10 +102,16 @@ public final class PartitionAllocator {
         return partition;
     }
 
-    private void addStripeAfter(TabletState lastTablet) {
+    /// Counts nodes in any state, as placement does. With fewer nodes than replicas, release 0.2.0 halts at the entry, so
+/// this condition needs no feature level.
+static boolean canAddStripe(PartitionState partition, NodeRegistry nodes) {
+ return partition.canAddStripe() && nodes.getNodes().size() >= partition.getTable().getDescriptor().definition().replicaCount();
+}
+
+private void addStripeAfter(TabletState lastTablet) {
         PartitionState partition = lastTablet.getPartition();
         TableState table = partition.getTable();
-        if (partition.canAddStripe()
+        if (canAddStripe(partition, nodes)
                 && lastTablet.equals(partition.getTablets().getLast())
                 && tablets.getReplicaCount()
                                 + partition.getBucketCount()

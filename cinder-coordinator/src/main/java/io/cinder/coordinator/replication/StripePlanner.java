@@ -1,5 +1,6 @@
 package io.cinder.coordinator.replication;
 
+import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /// Adds a stripe to each growing partition whose last one has reached `targetTabletBytes` per tablet.
 ///
 /// Only growth starts a check, so a large partition without loads gets no empty tablets.
-public record StripePlanner(UsageTracker usage, long targetTabletBytes) implements LeaderTask {
+public record StripePlanner(NodeRegistry nodes, UsageTracker usage, long targetTabletBytes) implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(StripePlanner.class);
 
     @Override
@@ -21,7 +22,7 @@ public record StripePlanner(UsageTracker usage, long targetTabletBytes) implemen
                 .filter(tablet -> usage.getUsage(tablet).sizeBytes() >= targetTabletBytes)
                 .map(TabletState::getPartition)
                 .distinct()
-                .filter(partition -> partition.canAddStripe() && isLastStripeFull(partition))
+                .filter(partition -> PartitionAllocator.canAddStripe(partition, nodes) && isLastStripeFull(partition))
                 .<Command<?>>map(this::endLastStripe)
                 .toList();
     }
