@@ -1,5 +1,6 @@
 package io.cinder.coordinator;
 
+import java.util.UUID;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -94,8 +95,8 @@ public final class Coordinator {
                         () -> getState().processor(),
                         () -> getLeaderTerm().getBatcher())
                 .start();
-        rpc.registerHandler(ProbeLeader.class, _ -> probes.answerProbe(replicatedLog));
-        rpc.registerHandler(PollPublishes.class, polls::pollEvents);
+        rpc.registerHandler(ProbeLeader.class, request -> { checkCluster(request.clusterId()); return probes.answerProbe(replicatedLog); });
+        rpc.registerHandler(PollPublishes.class, request -> { checkCluster(request.clusterId()); return polls.pollEvents(request); });
         rpc.registerHandler(
                 ReserveTransaction.class,
                 request -> getLeaderTerm().getReservations().reserveTransaction(request));
@@ -147,7 +148,15 @@ public final class Coordinator {
                 name, nodes, term.computeAvailability(nodes), metrics.readCommitTotals(term.getStartLogTimeMillis()));
     }
 
-    private ClusterState getState() {
+    /// Keeps the log indexes of this cluster from a node of another one.
+private void checkCluster(@Nullable UUID expectedClusterId) {
+ UUID clusterId = getState().processor().getStore().findClusterIdentity().map(ClusterIdentity::clusterId).orElse(null);
+ if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
+  throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' has clusterId=%s, expected %s".formatted(name, clusterId, expectedClusterId));
+ }
+}
+
+private ClusterState getState() {
         if (state == null) {
             throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' is rebuilding its state".formatted(name));
         }

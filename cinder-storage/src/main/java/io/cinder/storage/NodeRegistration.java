@@ -76,6 +76,7 @@ public final class NodeRegistration {
                 .thenApply(response -> {
                     int epoch = response.cluster().epoch();
                     metadata.requireEpoch(epoch);
+coordinator.getPositionTracker().setClusterId(response.cluster().clusterId());
                     return new NodeContext(environment, response.incarnation(), rpc, coordinator, metadata, epoch);
                 });
     }

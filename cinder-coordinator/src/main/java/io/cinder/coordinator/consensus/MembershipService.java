@@ -1,5 +1,7 @@
 package io.cinder.coordinator.consensus;
 
+import java.util.Optional;
+import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -30,17 +32,19 @@ final class MembershipService {
     private final Scheduler scheduler;
     private final RaftSession session;
     private final RaftNodeAdapter node;
-    private final PeerProber prober;
+    private final MemberStorage storage;
+private final PeerProber prober;
     private long previousCommitIndex = Long.MAX_VALUE;
 
     /// Includes transfers that are still queued, of which MicroRaft's state shows nothing.
     private int pendingTransferCount;
 
-    MembershipService(Scheduler scheduler, RaftSession session, PeerProber prober) {
+    MembershipService(Scheduler scheduler, RaftSession session, MemberStorage storage, PeerProber prober) {
         this.scheduler = scheduler;
         this.session = session;
         this.node = session.getNode();
-        this.prober = prober;
+        this.storage = storage;
+this.prober = prober;
     }
 
     /// Works on a follower too.
@@ -50,8 +54,7 @@ final class MembershipService {
                 PlaceholderVoter.listRealMembers(
                                 node.getApi().getCommittedMembers().getMembers())
                         .stream()
-                        .map(GroupMember::address)
-                        .toList());
+                        .map(GroupMember::address).toList(), Optional.ofNullable(storage.getCluster()).map(ClusterIdentity::clusterId).orElse(null));
     }
 
     CompletableFuture<ListCoordinators.Response> listMembers() {
@@ -71,7 +74,8 @@ final class MembershipService {
                                 "No coordinator with name=%s answers at address=%s; start it first"
                                         .formatted(request.name(), request.address()));
                     }
-                    return request;
+                    checkSameGroup(status);
+return request;
                 })
                 .thenCompose(this::addLearner)
                 .thenCompose(member -> {
@@ -129,7 +133,17 @@ final class MembershipService {
                 });
     }
 
-    private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
+    /// A group that has no entry yet has no identity, but its first members differ.
+private void checkSameGroup(MemberStatus candidate) {
+ MemberStatus local = storage.getStatus();
+ boolean hasOtherFirstMembers = candidate.diskState() == MemberStatus.DiskState.INTACT && !candidate.initialMembers().equals(local.initialMembers());
+ if (hasOtherFirstMembers || !MemberStatus.isSameCluster(local.cluster(), candidate.cluster())) {
+  throw new CinderException(ErrorCode.INVALID_ARGUMENT, ("Coordinator '%s' belongs to another cluster or epoch: %s, expected %s. Start it with an empty data directory, "
+    + "and a coordinators setting that lists the members and itself").formatted(candidate.name(), candidate.cluster(), local.cluster()));
+ }
+}
+
+private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
         for (GroupMember member : streamMembers().toList()) {
             boolean sameName = member.name().equals(request.name());
             if (sameName != member.address().equals(request.address())) {

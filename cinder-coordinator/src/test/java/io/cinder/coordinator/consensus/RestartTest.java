@@ -229,7 +229,7 @@ class RestartTest {
 
         assertThat(group.tryCommitEntry(Duration.ofSeconds(1))).isTrue();
         group.commitEntries(3 * SimulatedGroup.CONFIG.snapshotEntryCount());
-        group.callLeader(new ProbeLeader());
+        group.callLeader(new ProbeLeader(null));
         assertThat(learners).allMatch(learner -> learner.getAppliedIndex() == 0);
     }
 

@@ -1,5 +1,11 @@
 package io.cinder.protocol.coordinator;
 
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Rpc;
@@ -11,20 +17,27 @@ import java.util.List;
 ///
 /// Followers answer too, so a client also finds a leader that was added since its last refresh.
 final class CoordinatorDirectory {
-    /// Members change a few times a year, and each change takes an operator longer than this.
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorDirectory.class);
+
+/// Members change a few times a year, and each change takes an operator longer than this.
     static final Duration IDLE_REFRESH_INTERVAL = Duration.ofSeconds(5);
     /// Applies while requests wait for a leader; short beside an election.
     static final Duration URGENT_REFRESH_INTERVAL = Duration.ofMillis(300);
 
     private final Scheduler scheduler;
     private final Rpc rpc;
+private final LogPositionTracker positionTracker;
+
+/// The addresses whose last answer came from another cluster.
+private final Set<Address> foreignAddresses = new HashSet<>();
     private GetCoordinatorAddresses.Response members;
     private long lastRefreshNanos;
 
-    CoordinatorDirectory(Scheduler scheduler, Rpc rpc, List<Address> configuredAddresses) {
+    CoordinatorDirectory(Scheduler scheduler, Rpc rpc, LogPositionTracker positionTracker, List<Address> configuredAddresses) {
         this.scheduler = scheduler;
         this.rpc = rpc;
-        this.members = new GetCoordinatorAddresses.Response(0, List.copyOf(configuredAddresses));
+this.positionTracker = positionTracker;
+        this.members = new GetCoordinatorAddresses.Response(0, List.copyOf(configuredAddresses), null);
         this.lastRefreshNanos = scheduler.getNanoTime();
     }
 
@@ -32,7 +45,14 @@ final class CoordinatorDirectory {
         return members.addresses();
     }
 
-    /// Asks all known members, unless that was done within `minInterval`.
+    /// Returns the cluster to which a leader must belong. Returns null if most members belong to another one, so that
+/// its leader answers, and the [LogPositionTracker] refuses it.
+@Nullable UUID getRequiredClusterId() {
+ long foreignCount = members.addresses().stream().filter(foreignAddresses::contains).count();
+ return foreignCount > members.addresses().size() / 2 ? null : positionTracker.getClusterId();
+}
+
+/// Asks all known members, unless that was done within `minInterval`.
     void refreshAddresses(Duration minInterval) {
         if (scheduler.getNanoTime() - lastRefreshNanos < minInterval.toNanos()) {
             return;
@@ -43,12 +63,20 @@ final class CoordinatorDirectory {
             Futures.addCallback(
                     rpc.call(address, new GetCoordinatorAddresses(), IDLE_REFRESH_INTERVAL),
                     scheduler,
-                    this::adoptIfNewer,
+                    response -> adoptIfNewer(address, response),
                     _ -> {});
         }
     }
 
-    private void adoptIfNewer(GetCoordinatorAddresses.Response response) {
+    private void adoptIfNewer(Address source, GetCoordinatorAddresses.Response response) {
+ UUID clusterId = positionTracker.getClusterId();
+ if (clusterId != null && response.clusterId() != null && !clusterId.equals(response.clusterId())) {
+  if (foreignAddresses.add(source)) {
+   LOG.warn("The coordinator at address={} has clusterId={}, expected {}", source, response.clusterId(), clusterId);
+  }
+  return;
+ }
+ foreignAddresses.remove(source);
         if (response.logIndex() > members.logIndex()) {
             members = response;
         }

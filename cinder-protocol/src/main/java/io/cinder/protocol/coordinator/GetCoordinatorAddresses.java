@@ -1,5 +1,7 @@
 package io.cinder.protocol.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.Address;
@@ -9,5 +11,6 @@ import java.util.List;
 @TypeId(13)
 public record GetCoordinatorAddresses() implements Request<GetCoordinatorAddresses.Response> {
     /// @param logIndex the index of the last change to the members
-    public record Response(long logIndex, List<Address> addresses) {}
+    /// @param clusterId null if the coordinator does not state one
+public record Response(long logIndex, List<Address> addresses, @Nullable UUID clusterId) {}
 }

@@ -1,5 +1,6 @@
 package io.cinder.protocol.coordinator;
 
+import java.util.UUID;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
@@ -20,6 +21,7 @@ public final class LogPositionTracker {
     private final Scheduler scheduler;
     private final CompletableFuture<CinderException> refusal = new CompletableFuture<>();
     private @Nullable CommittedPosition position;
+private @Nullable UUID registeredClusterId;
     private Supplier<CompletableFuture<Void>> positionWriter = CompletableFuture::allOf;
 
     LogPositionTracker(Scheduler scheduler) {
@@ -34,7 +36,13 @@ public final class LogPositionTracker {
         positionWriter = writer;
     }
 
-    public Optional<CommittedPosition> findPosition() {
+    /// Records the cluster with which a node has registered, because it may not have a position yet.
+public void setClusterId(UUID clusterId) { registeredClusterId = clusterId; }
+
+/// Returns the cluster whose log this process follows, or null if that is not known yet.
+public @Nullable UUID getClusterId() { return position == null ? registeredClusterId : position.cluster().clusterId(); }
+
+public Optional<CommittedPosition> findPosition() {
         return Optional.ofNullable(position);
     }
 

@@ -1,8 +1,12 @@
 package io.cinder.protocol.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.rpc.Empty;
 
 /// Succeeds only on a coordinator whose leadership a quorum confirms, so a deposed leader never answers it.
+///
+/// @param clusterId the cluster to which the coordinator must belong, or null for any
 @TypeId(101)
-public record ProbeLeader() implements LinearizableRead<Empty> {}
+public record ProbeLeader(@Nullable UUID clusterId) implements LinearizableRead<Empty> {}

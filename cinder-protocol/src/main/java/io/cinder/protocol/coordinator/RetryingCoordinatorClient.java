@@ -80,8 +80,8 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         checkArgument(!coordinatorAddresses.isEmpty(), "coordinatorAddresses is empty");
         this.scheduler = environment.scheduler();
         this.rpc = rpc;
-        this.directory = new CoordinatorDirectory(scheduler, rpc, coordinatorAddresses);
         this.positionTracker = new LogPositionTracker(scheduler);
+this.directory = new CoordinatorDirectory(scheduler, rpc, positionTracker, coordinatorAddresses);
         this.nextProbeNanos = scheduler.getNanoTime();
         this.nextLeaderProbeNanos = nextProbeNanos;
         this.nextAlternativeProbeNanos = nextProbeNanos;
@@ -190,7 +190,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         long sendNanos = scheduler.getNanoTime();
         // A failed probe only means that this route reaches no leader.
         Futures.addCallback(
-                sendRequest(route, new ProbeLeader(), PROBE_TIMEOUT),
+                sendRequest(route, new ProbeLeader(directory.getRequiredClusterId()), PROBE_TIMEOUT),
                 scheduler,
                 _ -> onProbeAnswered(route, sendNanos),
                 _ -> {});

@@ -1,5 +1,7 @@
 package io.cinder.protocol.publish;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.rpc.Request;
@@ -9,8 +11,9 @@ import java.util.List;
 /// Asks any coordinator for a node's events after `afterIndex`, waiting up to `maxWait` for the first one.
 ///
 /// @param epoch the cluster epoch to which `afterIndex` belongs; an ended one fails with `STALE_INCARNATION`
+/// @param clusterId the cluster to which the coordinator must belong, or null for any
 @TypeId(180)
-public record PollPublishes(NodeId nodeId, long afterIndex, Duration maxWait, int epoch)
+public record PollPublishes(NodeId nodeId, long afterIndex, Duration maxWait, int epoch, @Nullable UUID clusterId)
         implements Request<PollPublishes.Response> {
     public sealed interface Response {}
 

@@ -1,5 +1,6 @@
 package io.cinder.simulation.cluster;
 
+import java.util.Map;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.CoordinatorClient;
@@ -23,6 +24,7 @@ public final class SimulatedCluster {
     private static final Duration STATEMENT_TIMEOUT = Duration.ofHours(1);
 
     private final Simulation simulation;
+private final ClusterSettings settings;
     private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final SimulatedFileStore fileStore;
@@ -35,6 +37,7 @@ public final class SimulatedCluster {
 
     SimulatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
+this.settings = settings;
         this.fileStore = new SimulatedFileStore(simulation.getRandom());
 
         var addressesByName = new LinkedHashMap<String, Address>();
@@ -64,7 +67,14 @@ public final class SimulatedCluster {
                 () -> nodes.stream().allMatch(node -> node.findServices().isPresent()));
     }
 
-    public Simulation getSimulation() {
+    /// Restarts `process` on an empty disk, as the only coordinator of another cluster.
+public void startForeignCoordinator(SimulatedProcess process) {
+ process.kill();
+ process.getDisk().wipe();
+ new SimulatedCoordinator(process, settings, Map.of(process.getName(), process.getAddress())).restart();
+}
+
+public Simulation getSimulation() {
         return simulation;
     }
 

@@ -253,7 +253,7 @@ public final class PublishSubscriber {
             return;
         }
         var request =
-                new PollPublishes(context.incarnation().nodeId(), appliedIndex, MAX_POLL_WAIT, context.clusterEpoch());
+                new PollPublishes(context.incarnation().nodeId(), appliedIndex, MAX_POLL_WAIT, context.clusterEpoch(), context.coordinator().getPositionTracker().getClusterId());
         polls.startAttempt(
                 address,
                 () -> context.rpc().call(address, request, POLL_TIMEOUT),
