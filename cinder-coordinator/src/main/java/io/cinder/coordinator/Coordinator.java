@@ -203,7 +203,10 @@ private ClusterState getState() {
         }
 
         @Override
-        public void reloadState() {
+        public int getFeatureLevel() { return getState().processor().getStore().getFeatureLevel(); }
+
+@Override
+public void reloadState() {
             checkState(leaderTerm == null, "Coordinator '%s' received a checkpoint while it leads", name);
             state = loadState();
         }

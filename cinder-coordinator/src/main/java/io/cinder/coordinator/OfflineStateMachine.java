@@ -41,7 +41,10 @@ public final class OfflineStateMachine implements StateMachine {
     }
 
     @Override
-    public void reloadState() {
+    public int getFeatureLevel() { return processor.getStore().getFeatureLevel(); }
+
+@Override
+public void reloadState() {
         processor = ClusterState.loadState(store, CoordinatorConfig.DEFAULT).processor();
     }
 

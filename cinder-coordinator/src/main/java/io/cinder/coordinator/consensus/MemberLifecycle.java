@@ -202,7 +202,7 @@ final class MemberLifecycle {
             }
         });
         session = started;
-        membership = new MembershipService(context.getScheduler(), started, current, prober);
+        membership = new MembershipService(context, started, current, prober);
         started.startNode();
     }
 

@@ -1,5 +1,9 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.membership.FeatureLevel;
+import java.util.function.Function;
+import io.cinder.protocol.membership.MemberReleaseCheck;
 import java.util.Optional;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
@@ -29,7 +33,8 @@ final class MembershipService {
     /// A request that waits longer fails with `TIMEOUT`, and its client repeats it.
     private static final int MAX_PROMOTION_POLL_COUNT = 100;
 
-    private final Scheduler scheduler;
+    private final MemberContext context;
+private final Scheduler scheduler;
     private final RaftSession session;
     private final RaftNodeAdapter node;
     private final MemberStorage storage;
@@ -39,8 +44,9 @@ private final PeerProber prober;
     /// Includes transfers that are still queued, of which MicroRaft's state shows nothing.
     private int pendingTransferCount;
 
-    MembershipService(Scheduler scheduler, RaftSession session, MemberStorage storage, PeerProber prober) {
-        this.scheduler = scheduler;
+    MembershipService(MemberContext context, RaftSession session, MemberStorage storage, PeerProber prober) {
+        this.context = context;
+this.scheduler = context.getScheduler();
         this.session = session;
         this.node = session.getNode();
         this.storage = storage;
@@ -60,7 +66,7 @@ this.prober = prober;
     CompletableFuture<ListCoordinators.Response> listMembers() {
         return session.confirmLeadership()
                 .thenApply(_ -> new ListCoordinators.Response(
-                        streamMembers().map(this::describeMember).toList()));
+                        describeMembers()));
     }
 
     CompletableFuture<Empty> addMember(AddCoordinator request) {
@@ -77,7 +83,7 @@ this.prober = prober;
                     checkSameGroup(status);
 return request;
                 })
-                .thenCompose(this::addLearner)
+                .thenCompose(_ -> checkAddition(request.address())).thenCompose(_ -> addLearner(request))
                 .thenCompose(member -> {
                     var promotion = new CompletableFuture<Empty>();
                     pollPromotion(member, promotion, 0);
@@ -87,7 +93,8 @@ return request;
 
     CompletableFuture<Empty> dropMember(DropCoordinator request) {
         return session.confirmLeadership()
-                .thenCompose(_ -> streamMembers()
+                .thenCompose(_ -> checkReleases(members -> MemberReleaseCheck.checkRemoval(context.rpc(), members, request.name())))
+.thenCompose(_ -> streamMembers()
                         .filter(member -> member.name().equals(request.name()))
                         .findFirst()
                         .map(this::removeMember)
@@ -106,7 +113,7 @@ return request;
                     .findFirst()
                     // After a failure, the next call or the next leader tries again.
                     .ifPresent(member -> Futures.addCallback(
-                            changeMember(member, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER),
+                            promoteMember(member),
                             scheduler,
                             _ -> {},
                             _ -> {}));
@@ -159,7 +166,21 @@ private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
         return changeMember(learner, MembershipChangeMode.ADD_LEARNER).thenApply(_ -> learner);
     }
 
-    private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotion, int pollCount) {
+    private CompletableFuture<Empty> promoteMember(GroupMember learner) {
+ // MicroRaft would add a learner again that was dropped during the check.
+ return checkAddition(learner.address()).thenCompose(_ -> streamMembers().anyMatch(learner::equals) && !node.isVoter(learner)
+   ? changeMember(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER) : CompletableFuture.completedFuture(Empty.INSTANCE));
+}
+
+private CompletableFuture<Empty> checkAddition(Address address) {
+ return checkReleases(members -> MemberReleaseCheck.checkAddition(context.rpc(), members, address));
+}
+
+private CompletableFuture<Empty> checkReleases(Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {
+ return context.stateMachine().getFeatureLevel() < FeatureLevel.LEVEL_2 ? check.apply(describeMembers()) : CompletableFuture.completedFuture(Empty.INSTANCE);
+}
+
+private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotion, int pollCount) {
         if (node.getApi().getCommittedMembers().getVotingMembers().contains(member)) {
             promotion.complete(Empty.INSTANCE);
         } else if (!session.isLeader() || pollCount == MAX_PROMOTION_POLL_COUNT) {
@@ -208,7 +229,9 @@ private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
         }
     }
 
-    private CoordinatorStatus describeMember(GroupMember member) {
+    private List<CoordinatorStatus> describeMembers() { return streamMembers().map(this::describeMember).toList(); }
+
+private CoordinatorStatus describeMember(GroupMember member) {
         RaftNodeAdapter.FollowerProgress follower = node.findProgress(member).orElse(null);
         if (follower == null) {
             return new CoordinatorStatus(member.name(), member.address(), Role.LEADER, true, node.getLastIndex());

@@ -180,7 +180,7 @@ final class RaftSession implements RaftExecutor.Listener {
     }
 
     boolean isLeader() {
-        return stateMachine.isLeader();
+        return !executor.isStopped() && stateMachine.isLeader();
     }
 
     Optional<GroupMember> findLeader() {

@@ -15,7 +15,10 @@ public interface StateMachine {
     /// Returns the identity that the first entry created.
     Optional<ClusterIdentity> findClusterIdentity();
 
-    /// Discards the state in memory and reads it from the store, after a checkpoint replaced the store's contents.
+    /// Returns the feature level after the last applied entry.
+int getFeatureLevel();
+
+/// Discards the state in memory and reads it from the store, after a checkpoint replaced the store's contents.
     void reloadState();
 
     /// With `true`, this member leads and has applied every entry of earlier terms.

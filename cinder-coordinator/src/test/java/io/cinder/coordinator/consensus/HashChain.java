@@ -1,5 +1,6 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.coordinator.store.KeyValueStore;
@@ -20,7 +21,8 @@ final class HashChain implements StateMachine {
 
     private final KeyValueStore store;
     private final List<State> history;
-    private State state;
+    int featureLevel = FeatureLevel.SUPPORTED;
+private State state;
     private Runnable applyListener = () -> {};
 
     /// @param history the state after each entry, shared by all members
@@ -59,7 +61,10 @@ final class HashChain implements StateMachine {
     }
 
     @Override
-    public void reloadState() {
+    public int getFeatureLevel() { return featureLevel; }
+
+@Override
+public void reloadState() {
         byte[] stored = store.getValue(Keyspace.STATE, KEY);
         state = stored == null ? new State(0, 0, 0, 0, 0) : CODEC.decode(stored);
     }

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.consensus;
 
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -197,6 +199,7 @@ final class SimulatedGroup {
         final SimulatedProcess process;
         GroupSettings settings;
         RaftReplicatedLog log;
+int supportedFeatureLevel = FeatureLevel.SUPPORTED;
         private HashChain stateMachine;
         private PrometheusRegistry registry;
 
@@ -218,7 +221,8 @@ final class SimulatedGroup {
                     CONFIG,
                     registry);
             log.start();
-            process.getRpc()
+            process.getRpc().registerHandler(GetSupportedFeatureLevel.class, _ -> CompletableFuture.completedFuture(new GetSupportedFeatureLevel.Response(supportedFeatureLevel)));
+process.getRpc()
                     .registerHandler(
                             ProbeLeader.class, _ -> log.confirmLeadership().thenApply(_ -> Empty.INSTANCE));
         }
@@ -228,7 +232,10 @@ final class SimulatedGroup {
             stateMachine.setApplyListener(() -> process.blockCurrentThread(delay));
         }
 
-        long readTerm() {
+        /// Lasts until the next restart.
+void setFeatureLevel(int featureLevel) { stateMachine.featureLevel = featureLevel; }
+
+long readTerm() {
             var gauge =
                     (GaugeSnapshot) registry.scrape("cinder_raft_term"::equals).get(0);
             return (long) gauge.getDataPoints().getFirst().getValue();

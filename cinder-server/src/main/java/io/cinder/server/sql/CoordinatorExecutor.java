@@ -1,5 +1,8 @@
 package io.cinder.server.sql;
 
+import java.util.concurrent.CompletableFuture;
+import io.cinder.protocol.membership.MemberReleaseCheck;
+import java.util.function.Function;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.LeaderRequest;
@@ -22,8 +25,10 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
     public StatementResult executeStatement(CoordinatorStatement statement, StatementContext context) {
         context.getAccount().checkClusterAdministrator();
         return switch (statement) {
-            case CoordinatorStatement.Add(String name, String address) ->
-                requestChange(new AddCoordinator(name, parseAddress(address)), context);
+            case CoordinatorStatement.Add(String name, String address) -> {
+ Address parsed = parseAddress(address);
+ checkReleases(context, members -> MemberReleaseCheck.checkAddition(context.getRpc(), members, parsed));
+ yield requestChange(new AddCoordinator(name, parsed), context); }
             case CoordinatorStatement.Drop(String name) -> {
                 // The leader accepts an unknown name, because it cannot tell it from a repeated request.
                 List<String> names = listCoordinators(context).stream()
@@ -34,7 +39,8 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
                             ErrorCode.INVALID_ARGUMENT,
                             "Unknown coordinator '%s'; the members are %s".formatted(name, names));
                 }
-                yield requestChange(new DropCoordinator(name), context);
+                checkReleases(context, members -> MemberReleaseCheck.checkRemoval(context.getRpc(), members, name));
+yield requestChange(new DropCoordinator(name), context);
             }
             case CoordinatorStatement.FinalizeUpgrade() -> finalizeUpgrade(context);
             case CoordinatorStatement.Show() ->
@@ -63,7 +69,14 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
         return result;
     }
 
-    private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {
+    private static void checkReleases(StatementContext context, Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {
+ if (context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2) {
+  List<CoordinatorStatus> members = listCoordinators(context);
+  context.callOnEventLoop(() -> check.apply(members));
+ }
+}
+
+private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {
         context.beginChange();
         context.callCoordinator(change);
         return StatementResult.DONE;
