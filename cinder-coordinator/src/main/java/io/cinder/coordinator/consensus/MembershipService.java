@@ -63,8 +63,7 @@ this.prober = prober;
                         .map(GroupMember::address).toList(), Optional.ofNullable(storage.getCluster()).map(ClusterIdentity::clusterId).orElse(null));
     }
 
-    CompletableFuture<ListCoordinators.Response> listMembers() {
-        return session.confirmLeadership()
+    CompletableFuture<ListCoordinators.Response> listMembers() { return waitForFirstResponses()
                 .thenApply(_ -> new ListCoordinators.Response(
                         describeMembers()));
     }
@@ -91,8 +90,7 @@ return request;
                 });
     }
 
-    CompletableFuture<Empty> dropMember(DropCoordinator request) {
-        return session.confirmLeadership()
+    CompletableFuture<Empty> dropMember(DropCoordinator request) { return waitForFirstResponses()
                 .thenCompose(_ -> checkReleases(members -> MemberReleaseCheck.checkRemoval(context.rpc(), members, request.name())))
 .thenCompose(_ -> streamMembers()
                         .filter(member -> member.name().equals(request.name()))
@@ -131,7 +129,18 @@ return request;
                 .orElse(CompletableFuture.completedFuture(Empty.INSTANCE));
     }
 
-    private CompletableFuture<Empty> startTransfer(GroupMember successor) {
+    /// Confirms the leadership once each member has answered in this term, or has missed the heartbeat timeout.
+private CompletableFuture<Empty> waitForFirstResponses() {
+ return session.confirmLeadership().thenCompose(_ -> streamMembers().anyMatch(this::isFirstResponsePending)
+  ? Futures.completeAfter(scheduler, RaftTiming.HEARTBEAT_PERIOD).thenCompose(_ -> waitForFirstResponses())
+  : CompletableFuture.completedFuture(Empty.INSTANCE));
+}
+
+private boolean isFirstResponsePending(GroupMember member) {
+ return !session.hasRespondedInTerm(member) && node.findProgress(member).filter(follower -> session.getTiming().isRecent(follower.responseMillis())).isPresent();
+}
+
+private CompletableFuture<Empty> startTransfer(GroupMember successor) {
         pendingTransferCount++;
         return session.trackCall(node.getApi().transferLeadership(successor), ErrorCode.NOT_LEADER)
                 .handle((_, _) -> {
@@ -240,7 +249,7 @@ private CoordinatorStatus describeMember(GroupMember member) {
                 member.name(),
                 member.address(),
                 node.isVoter(member) ? Role.FOLLOWER : Role.LEARNER,
-                session.getTiming().isRecent(follower.responseMillis()),
+                session.hasRespondedInTerm(member) && session.getTiming().isRecent(follower.responseMillis()),
                 follower.matchIndex());
     }
 

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.consensus;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -54,7 +56,10 @@ final class RaftSession implements RaftExecutor.Listener {
     private final LogCompactor compactor;
     private final NotificationDelayer notifications;
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
-    private LogPosition minimumPosition;
+    /// The term of each member's last answer to an append.
+private final Map<GroupMember, Integer> responseTerms = new HashMap<>();
+
+private LogPosition minimumPosition;
     private int loggedTerm;
     private long previousAppliedIndex;
 
@@ -149,7 +154,10 @@ final class RaftSession implements RaftExecutor.Listener {
                 if (envelope.payload() instanceof RaftEnvelope.RequestVote request && request.preVote()) {
                     elections.onPreVoteRequest(envelope.sender(), request.last());
                 }
-                receiver.receiveEnvelope(envelope);
+                if (envelope.payload() instanceof RaftEnvelope.AppendSuccess || envelope.payload() instanceof RaftEnvelope.AppendFailure) {
+ responseTerms.merge(envelope.sender(), envelope.term(), Math::max);
+}
+receiver.receiveEnvelope(envelope);
             });
         }
     }
@@ -183,7 +191,10 @@ final class RaftSession implements RaftExecutor.Listener {
         return !executor.isStopped() && stateMachine.isLeader();
     }
 
-    Optional<GroupMember> findLeader() {
+    /// MicroRaft's response times do not show this, because they start at the time of the election.
+boolean hasRespondedInTerm(GroupMember member) { return responseTerms.getOrDefault(member, 0) == node.getTerm(); }
+
+Optional<GroupMember> findLeader() {
         return node.findLeader().map(GroupMember.class::cast);
     }
 

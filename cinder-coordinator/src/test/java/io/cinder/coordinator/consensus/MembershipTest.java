@@ -142,6 +142,17 @@ void admitsNoEmptiedMemberThroughDroppedPeer() {
  assertNoLeaderIsElected(group);
 }
 
+@Test
+void countsDeadMemberAsUnresponsiveDirectlyAfterElection() {
+ SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+ Member dead = group.waitForLeader();
+ dead.process.kill();
+ Member follower = group.listFollowers().stream().filter(member -> !member.equals(dead)).findFirst().orElseThrow();
+
+ assertThat(group.callLeader(new ListCoordinators()).coordinators()).filteredOn(status -> !status.responsive()).extracting(ListCoordinators.CoordinatorStatus::name).containsExactly(dead.getName());
+ assertThatThrownBy(() -> group.callLeader(new DropCoordinator(follower.getName()))).hasMessageContaining("no responsive majority");
+}
+
 private void assertNoLeaderIsElected(SimulatedGroup group) {
  assertThat(simulation.tryRunUntil(() -> group.streamLeaders().findAny().isPresent(), Duration.ofSeconds(20))).isFalse();
 }
