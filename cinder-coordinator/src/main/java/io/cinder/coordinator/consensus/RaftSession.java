@@ -89,7 +89,7 @@ private LogPosition minimumPosition;
                 .setModelFactory(RaftModels.FACTORY)
                 .setTransport(new EnvelopeSender())
                 .setStateMachine(stateMachine)
-                .setStore(new RaftStoreAdapter(storage, executor))
+                .setStore(new RaftStoreAdapter(storage, executor, new CommitInference(this::getNode)))
                 .setRandom(RaftTiming.createJitterSource(context.environment().random()))
                 .setClock(timing)
                 .build());
