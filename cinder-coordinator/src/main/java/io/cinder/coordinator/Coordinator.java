@@ -1,6 +1,5 @@
 package io.cinder.coordinator;
 
-import java.util.UUID;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +34,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +95,14 @@ public final class Coordinator {
                         () -> getState().processor(),
                         () -> getLeaderTerm().getBatcher())
                 .start();
-        rpc.registerHandler(ProbeLeader.class, request -> { checkCluster(request.clusterId()); return probes.answerProbe(replicatedLog); });
-        rpc.registerHandler(PollPublishes.class, request -> { checkCluster(request.clusterId()); return polls.pollEvents(request); });
+        rpc.registerHandler(ProbeLeader.class, request -> {
+            checkCluster(request.clusterId());
+            return probes.answerProbe(replicatedLog);
+        });
+        rpc.registerHandler(PollPublishes.class, request -> {
+            checkCluster(request.clusterId());
+            return polls.pollEvents(request);
+        });
         rpc.registerHandler(
                 ReserveTransaction.class,
                 request -> getLeaderTerm().getReservations().reserveTransaction(request));
@@ -149,14 +155,21 @@ public final class Coordinator {
     }
 
     /// Keeps the log indexes of this cluster from a node of another one.
-private void checkCluster(@Nullable UUID expectedClusterId) {
- UUID clusterId = getState().processor().getStore().findClusterIdentity().map(ClusterIdentity::clusterId).orElse(null);
- if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
-  throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' has clusterId=%s, expected %s".formatted(name, clusterId, expectedClusterId));
- }
-}
+    private void checkCluster(@Nullable UUID expectedClusterId) {
+        UUID clusterId = getState()
+                .processor()
+                .getStore()
+                .findClusterIdentity()
+                .map(ClusterIdentity::clusterId)
+                .orElse(null);
+        if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
+            throw new CinderException(
+                    ErrorCode.NOT_LEADER,
+                    "Coordinator '%s' has clusterId=%s, expected %s".formatted(name, clusterId, expectedClusterId));
+        }
+    }
 
-private ClusterState getState() {
+    private ClusterState getState() {
         if (state == null) {
             throw new CinderException(ErrorCode.NOT_LEADER, "Coordinator '%s' is rebuilding its state".formatted(name));
         }
@@ -203,10 +216,12 @@ private ClusterState getState() {
         }
 
         @Override
-        public int getFeatureLevel() { return getState().processor().getStore().getFeatureLevel(); }
+        public int getFeatureLevel() {
+            return getState().processor().getStore().getFeatureLevel();
+        }
 
-@Override
-public void reloadState() {
+        @Override
+        public void reloadState() {
             checkState(leaderTerm == null, "Coordinator '%s' received a checkpoint while it leads", name);
             state = loadState();
         }

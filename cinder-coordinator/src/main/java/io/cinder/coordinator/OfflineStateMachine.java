@@ -41,10 +41,12 @@ public final class OfflineStateMachine implements StateMachine {
     }
 
     @Override
-    public int getFeatureLevel() { return processor.getStore().getFeatureLevel(); }
+    public int getFeatureLevel() {
+        return processor.getStore().getFeatureLevel();
+    }
 
-@Override
-public void reloadState() {
+    @Override
+    public void reloadState() {
         processor = ClusterState.loadState(store, CoordinatorConfig.DEFAULT).processor();
     }
 

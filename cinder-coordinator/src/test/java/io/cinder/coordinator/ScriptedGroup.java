@@ -1,6 +1,5 @@
 package io.cinder.coordinator;
 
-import io.cinder.protocol.coordinator.Command;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.FirstEntries;
@@ -8,6 +7,7 @@ import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
@@ -97,13 +97,16 @@ final class ScriptedGroup {
     }
 
     /// Logs `command` without the checks that a leader makes before it proposes one.
-void applyCommand(Command<?> command) {
- byte[] entry = FirstEntries.encodeNextEntry(ClusterState.loadState(getLeader().store(), CoordinatorConfig.DEFAULT).processor(), command);
- lastIndex++;
- members.forEach(member -> member.stateMachine().applyEntry(lastIndex, entry));
-}
+    void applyCommand(Command<?> command) {
+        byte[] entry = FirstEntries.encodeNextEntry(
+                ClusterState.loadState(getLeader().store(), CoordinatorConfig.DEFAULT)
+                        .processor(),
+                command);
+        lastIndex++;
+        members.forEach(member -> member.stateMachine().applyEntry(lastIndex, entry));
+    }
 
-void startEpoch() {
+    void startEpoch() {
         lastIndex = 1L << 40;
         members.forEach(member -> member.stateMachine().startEpoch(lastIndex));
         electReloadedLeader();

@@ -73,7 +73,8 @@ final class ScriptedNode {
 
     /// Polls the last member, which the tests keep as a follower.
     CompletableFuture<PollPublishes.Response> pollFollower(long afterIndex) {
-        var request = new PollPublishes(getId(), afterIndex, Duration.ofSeconds(10), cluster.epoch(), cluster.clusterId());
+        var request =
+                new PollPublishes(getId(), afterIndex, Duration.ofSeconds(10), cluster.epoch(), cluster.clusterId());
         return fixture.clientProcess
                 .getRpc()
                 .call(fixture.group.getAddresses().getLast(), request, CoordinatorFixture.TIMEOUT);

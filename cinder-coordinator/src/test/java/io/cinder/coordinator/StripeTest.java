@@ -1,26 +1,26 @@
 package io.cinder.coordinator;
 
-import io.cinder.core.error.ErrorCode;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cinder.protocol.membership.NodeMembership;
-import io.cinder.protocol.ddl.SetTableProperties;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.cinder.protocol.membership.SetNodeMembership;
-import java.util.Map;
-import io.cinder.coordinator.replication.PartitionAllocator;
 import static io.cinder.coordinator.PlacementFixture.GB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.cinder.coordinator.replication.PartitionAllocator;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.SnapshotPoint;
+import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.NodeMembership;
+import io.cinder.protocol.membership.SetNodeMembership;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StripeTest {
     @Test
@@ -114,42 +114,44 @@ class StripeTest {
     }
 
     @Test
-void ignoresLoggedStripeIfTableHasMoreReplicasThanClusterHasNodes() {
- var fixture = PlacementFixture.createWithStripes(4, FeatureLevel.LEVEL_2);
- TableDescriptor table = createTableThatNeedsStoppedNode(fixture);
- // A leader of release 0.2.0 proposes both commands.
- fixture.cluster.group.applyCommand(createNodeRemoval(fixture.cluster));
- fixture.cluster.group.applyCommand(new PartitionAllocator.AddStripe(fixture.listTablets().getLast().id()));
+    void ignoresLoggedStripeIfTableHasMoreReplicasThanClusterHasNodes() {
+        var fixture = PlacementFixture.createWithStripes(4, FeatureLevel.LEVEL_2);
+        TableDescriptor table = createTableThatNeedsStoppedNode(fixture);
+        // A leader of release 0.2.0 proposes both commands.
+        fixture.cluster.group.applyCommand(createNodeRemoval(fixture.cluster));
+        fixture.cluster.group.applyCommand(
+                new PartitionAllocator.AddStripe(fixture.listTablets().getLast().id()));
 
- growTablets(fixture, table, 1, 100);
+        growTablets(fixture, table, 1, 100);
 
- assertThat(fixture.listTablets()).hasSize(2);
-}
+        assertThat(fixture.listTablets()).hasSize(2);
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {FeatureLevel.LEVEL_2, FeatureLevel.LEVEL_3})
-void refusesToRemoveNodeThatReplicaCountNeeds(int featureLevel) {
- var fixture = PlacementFixture.createWithStripes(4, featureLevel);
- createTableThatNeedsStoppedNode(fixture);
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.LEVEL_2, FeatureLevel.LEVEL_3})
+    void refusesToRemoveNodeThatReplicaCountNeeds(int featureLevel) {
+        var fixture = PlacementFixture.createWithStripes(4, featureLevel);
+        createTableThatNeedsStoppedNode(fixture);
 
- fixture.cluster.assertRefused(createNodeRemoval(fixture.cluster), ErrorCode.INVALID_ARGUMENT);
-}
+        fixture.cluster.assertRefused(createNodeRemoval(fixture.cluster), ErrorCode.INVALID_ARGUMENT);
+    }
 
-private static TableDescriptor createTableThatNeedsStoppedNode(PlacementFixture fixture) {
- CoordinatorFixture cluster = fixture.cluster;
- cluster.call(new SetNodeMembership(cluster.createRequestId(), List.of("node-4"), NodeMembership.DECOMMISSIONING));
- TableDescriptor table = fixture.createTable(2, 1);
- cluster.call(new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 4));
- cluster.nodes.getLast().silent = true;
- cluster.advanceSeconds(10);
- return table;
-}
+    private static TableDescriptor createTableThatNeedsStoppedNode(PlacementFixture fixture) {
+        CoordinatorFixture cluster = fixture.cluster;
+        cluster.call(
+                new SetNodeMembership(cluster.createRequestId(), List.of("node-4"), NodeMembership.DECOMMISSIONING));
+        TableDescriptor table = fixture.createTable(2, 1);
+        cluster.call(new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 4));
+        cluster.nodes.getLast().silent = true;
+        cluster.advanceSeconds(10);
+        return table;
+    }
 
-private static SetNodeMembership createNodeRemoval(CoordinatorFixture cluster) {
- return new SetNodeMembership(cluster.createRequestId(), List.of("node-4"), NodeMembership.REMOVED);
-}
+    private static SetNodeMembership createNodeRemoval(CoordinatorFixture cluster) {
+        return new SetNodeMembership(cluster.createRequestId(), List.of("node-4"), NodeMembership.REMOVED);
+    }
 
-private static PlacementFixture createFixture(int nodeCount) {
+    private static PlacementFixture createFixture(int nodeCount) {
         return PlacementFixture.createWithStripes(nodeCount, FeatureLevel.SUPPORTED);
     }
 

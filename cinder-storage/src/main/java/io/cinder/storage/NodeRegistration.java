@@ -76,7 +76,9 @@ public final class NodeRegistration {
                 .thenApply(response -> {
                     int epoch = response.cluster().epoch();
                     metadata.requireEpoch(epoch);
-coordinator.getPositionTracker().setClusterId(response.cluster().clusterId());
+                    coordinator
+                            .getPositionTracker()
+                            .setClusterId(response.cluster().clusterId());
                     return new NodeContext(environment, response.incarnation(), rpc, coordinator, metadata, epoch);
                 });
     }

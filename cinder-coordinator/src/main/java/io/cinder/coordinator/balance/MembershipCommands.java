@@ -1,6 +1,5 @@
 package io.cinder.coordinator.balance;
 
-import io.cinder.protocol.membership.NodeMembership;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
@@ -10,6 +9,7 @@ import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.SetNodeMembership;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.List;
@@ -18,15 +18,16 @@ import java.util.List;
 public record MembershipCommands(NodeRegistry nodes, CatalogState catalog, TabletDirectory tablets) {
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(SetNodeMembership.class, this::setMembership);
-// A table's replica count can have grown since the node was decommissioned.
-handlers.addPrecondition(SetNodeMembership.class, command -> {
- if (command.membership() == NodeMembership.REMOVED) { checkEnoughNodesRemain(getNamedNodes(command)); }
-});
+        // A table's replica count can have grown since the node was decommissioned.
+        handlers.addPrecondition(SetNodeMembership.class, command -> {
+            if (command.membership() == NodeMembership.REMOVED) {
+                checkEnoughNodesRemain(getNamedNodes(command));
+            }
+        });
     }
 
     private void setMembership(SetNodeMembership command) {
-        List<NodeRecord> namedNodes =
-                getNamedNodes(command);
+        List<NodeRecord> namedNodes = getNamedNodes(command);
         switch (command.membership()) {
             case ACTIVE -> {}
             case DECOMMISSIONING -> checkEnoughNodesRemain(namedNodes);
@@ -35,9 +36,11 @@ handlers.addPrecondition(SetNodeMembership.class, command -> {
         namedNodes.forEach(node -> nodes.setMembership(node, command.membership()));
     }
 
-    private List<NodeRecord> getNamedNodes(SetNodeMembership command) { return command.nodeNames().stream().map(nodes::getNodeByName).toList(); }
+    private List<NodeRecord> getNamedNodes(SetNodeMembership command) {
+        return command.nodeNames().stream().map(nodes::getNodeByName).toList();
+    }
 
-private void checkEnoughNodesRemain(List<NodeRecord> leavingNodes) {
+    private void checkEnoughNodesRemain(List<NodeRecord> leavingNodes) {
         long remainingCount = nodes.getNodes().stream()
                 .filter(node -> node.isActive() && !leavingNodes.contains(node))
                 .count();

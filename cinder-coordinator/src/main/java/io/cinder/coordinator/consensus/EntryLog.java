@@ -93,7 +93,7 @@ final class EntryLog implements Closeable {
         entries.subList(Math.toIntExact(logIndex - base.index() - 1), entries.size())
                 .clear();
         syncedEntryCount = Math.min(syncedEntryCount, entries.size());
-commitIndex = Math.min(commitIndex, logIndex - 1);
+        commitIndex = Math.min(commitIndex, logIndex - 1);
     }
 
     /// Makes all appended entries durable with one write and one sync.

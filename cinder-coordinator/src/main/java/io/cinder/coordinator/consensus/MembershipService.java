@@ -1,11 +1,5 @@
 package io.cinder.coordinator.consensus;
 
-import io.cinder.protocol.transport.Address;
-import io.cinder.protocol.membership.FeatureLevel;
-import java.util.function.Function;
-import io.cinder.protocol.membership.MemberReleaseCheck;
-import java.util.Optional;
-import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -13,16 +7,22 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.GetCoordinatorAddresses;
 import io.cinder.protocol.membership.AddCoordinator;
+import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.membership.ListCoordinators.Role;
+import io.cinder.protocol.membership.MemberReleaseCheck;
 import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transport.Address;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftNodeStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -34,11 +34,11 @@ final class MembershipService {
     private static final int MAX_PROMOTION_POLL_COUNT = 100;
 
     private final MemberContext context;
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final RaftSession session;
     private final RaftNodeAdapter node;
     private final MemberStorage storage;
-private final PeerProber prober;
+    private final PeerProber prober;
     private long previousCommitIndex = Long.MAX_VALUE;
 
     /// Includes transfers that are still queued, of which MicroRaft's state shows nothing.
@@ -46,11 +46,11 @@ private final PeerProber prober;
 
     MembershipService(MemberContext context, RaftSession session, MemberStorage storage, PeerProber prober) {
         this.context = context;
-this.scheduler = context.getScheduler();
+        this.scheduler = context.getScheduler();
         this.session = session;
         this.node = session.getNode();
         this.storage = storage;
-this.prober = prober;
+        this.prober = prober;
     }
 
     /// Works on a follower too.
@@ -60,12 +60,15 @@ this.prober = prober;
                 PlaceholderVoter.listRealMembers(
                                 node.getApi().getCommittedMembers().getMembers())
                         .stream()
-                        .map(GroupMember::address).toList(), Optional.ofNullable(storage.getCluster()).map(ClusterIdentity::clusterId).orElse(null));
+                        .map(GroupMember::address)
+                        .toList(),
+                Optional.ofNullable(storage.getCluster())
+                        .map(ClusterIdentity::clusterId)
+                        .orElse(null));
     }
 
-    CompletableFuture<ListCoordinators.Response> listMembers() { return waitForFirstResponses()
-                .thenApply(_ -> new ListCoordinators.Response(
-                        describeMembers()));
+    CompletableFuture<ListCoordinators.Response> listMembers() {
+        return waitForFirstResponses().thenApply(_ -> new ListCoordinators.Response(describeMembers()));
     }
 
     CompletableFuture<Empty> addMember(AddCoordinator request) {
@@ -80,9 +83,10 @@ this.prober = prober;
                                         .formatted(request.name(), request.address()));
                     }
                     checkSameGroup(status);
-return request;
+                    return request;
                 })
-                .thenCompose(_ -> checkAddition(request.address())).thenCompose(_ -> addLearner(request))
+                .thenCompose(_ -> checkAddition(request.address()))
+                .thenCompose(_ -> addLearner(request))
                 .thenCompose(member -> {
                     var promotion = new CompletableFuture<Empty>();
                     pollPromotion(member, promotion, 0);
@@ -90,9 +94,11 @@ return request;
                 });
     }
 
-    CompletableFuture<Empty> dropMember(DropCoordinator request) { return waitForFirstResponses()
-                .thenCompose(_ -> checkReleases(members -> MemberReleaseCheck.checkRemoval(context.rpc(), members, request.name())))
-.thenCompose(_ -> streamMembers()
+    CompletableFuture<Empty> dropMember(DropCoordinator request) {
+        return waitForFirstResponses()
+                .thenCompose(_ -> checkReleases(
+                        members -> MemberReleaseCheck.checkRemoval(context.rpc(), members, request.name())))
+                .thenCompose(_ -> streamMembers()
                         .filter(member -> member.name().equals(request.name()))
                         .findFirst()
                         .map(this::removeMember)
@@ -110,11 +116,7 @@ return request;
                     .filter(member -> describeMember(member).logIndex() >= Math.max(1, previousCommitIndex))
                     .findFirst()
                     // After a failure, the next call or the next leader tries again.
-                    .ifPresent(member -> Futures.addCallback(
-                            promoteMember(member),
-                            scheduler,
-                            _ -> {},
-                            _ -> {}));
+                    .ifPresent(member -> Futures.addCallback(promoteMember(member), scheduler, _ -> {}, _ -> {}));
         }
         previousCommitIndex = node.getCommitIndex();
     }
@@ -130,17 +132,22 @@ return request;
     }
 
     /// Confirms the leadership once each member has answered in this term, or has missed the heartbeat timeout.
-private CompletableFuture<Empty> waitForFirstResponses() {
- return session.confirmLeadership().thenCompose(_ -> streamMembers().anyMatch(this::isFirstResponsePending)
-  ? Futures.completeAfter(scheduler, RaftTiming.HEARTBEAT_PERIOD).thenCompose(_ -> waitForFirstResponses())
-  : CompletableFuture.completedFuture(Empty.INSTANCE));
-}
+    private CompletableFuture<Empty> waitForFirstResponses() {
+        return session.confirmLeadership()
+                .thenCompose(_ -> streamMembers().anyMatch(this::isFirstResponsePending)
+                        ? Futures.completeAfter(scheduler, RaftTiming.HEARTBEAT_PERIOD)
+                                .thenCompose(_ -> waitForFirstResponses())
+                        : CompletableFuture.completedFuture(Empty.INSTANCE));
+    }
 
-private boolean isFirstResponsePending(GroupMember member) {
- return !session.hasRespondedInTerm(member) && node.findProgress(member).filter(follower -> session.getTiming().isRecent(follower.responseMillis())).isPresent();
-}
+    private boolean isFirstResponsePending(GroupMember member) {
+        return !session.hasRespondedInTerm(member)
+                && node.findProgress(member)
+                        .filter(follower -> session.getTiming().isRecent(follower.responseMillis()))
+                        .isPresent();
+    }
 
-private CompletableFuture<Empty> startTransfer(GroupMember successor) {
+    private CompletableFuture<Empty> startTransfer(GroupMember successor) {
         pendingTransferCount++;
         return session.trackCall(node.getApi().transferLeadership(successor), ErrorCode.NOT_LEADER)
                 .handle((_, _) -> {
@@ -150,16 +157,20 @@ private CompletableFuture<Empty> startTransfer(GroupMember successor) {
     }
 
     /// A group that has no entry yet has no identity, but its first members differ.
-private void checkSameGroup(MemberStatus candidate) {
- MemberStatus local = storage.getStatus();
- boolean hasOtherFirstMembers = candidate.diskState() == MemberStatus.DiskState.INTACT && !candidate.initialMembers().equals(local.initialMembers());
- if (hasOtherFirstMembers || !MemberStatus.isSameCluster(local.cluster(), candidate.cluster())) {
-  throw new CinderException(ErrorCode.INVALID_ARGUMENT, ("Coordinator '%s' belongs to another cluster or epoch: %s, expected %s. Start it with an empty data directory, "
-    + "and a coordinators setting that lists the members and itself").formatted(candidate.name(), candidate.cluster(), local.cluster()));
- }
-}
+    private void checkSameGroup(MemberStatus candidate) {
+        MemberStatus local = storage.getStatus();
+        boolean hasOtherFirstMembers = candidate.diskState() == MemberStatus.DiskState.INTACT
+                && !candidate.initialMembers().equals(local.initialMembers());
+        if (hasOtherFirstMembers || !MemberStatus.isSameCluster(local.cluster(), candidate.cluster())) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    ("Coordinator '%s' belongs to another cluster or epoch: %s, expected %s. Start it with an empty data directory, "
+                                    + "and a coordinators setting that lists the members and itself")
+                            .formatted(candidate.name(), candidate.cluster(), local.cluster()));
+        }
+    }
 
-private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
+    private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
         for (GroupMember member : streamMembers().toList()) {
             boolean sameName = member.name().equals(request.name());
             if (sameName != member.address().equals(request.address())) {
@@ -176,20 +187,24 @@ private CompletableFuture<GroupMember> addLearner(AddCoordinator request) {
     }
 
     private CompletableFuture<Empty> promoteMember(GroupMember learner) {
- // MicroRaft would add a learner again that was dropped during the check.
- return checkAddition(learner.address()).thenCompose(_ -> streamMembers().anyMatch(learner::equals) && !node.isVoter(learner)
-   ? changeMember(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER) : CompletableFuture.completedFuture(Empty.INSTANCE));
-}
+        // MicroRaft would add a learner again that was dropped during the check.
+        return checkAddition(learner.address())
+                .thenCompose(_ -> streamMembers().anyMatch(learner::equals) && !node.isVoter(learner)
+                        ? changeMember(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
+                        : CompletableFuture.completedFuture(Empty.INSTANCE));
+    }
 
-private CompletableFuture<Empty> checkAddition(Address address) {
- return checkReleases(members -> MemberReleaseCheck.checkAddition(context.rpc(), members, address));
-}
+    private CompletableFuture<Empty> checkAddition(Address address) {
+        return checkReleases(members -> MemberReleaseCheck.checkAddition(context.rpc(), members, address));
+    }
 
-private CompletableFuture<Empty> checkReleases(Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {
- return context.stateMachine().getFeatureLevel() < FeatureLevel.LEVEL_2 ? check.apply(describeMembers()) : CompletableFuture.completedFuture(Empty.INSTANCE);
-}
+    private CompletableFuture<Empty> checkReleases(Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {
+        return context.stateMachine().getFeatureLevel() < FeatureLevel.LEVEL_2
+                ? check.apply(describeMembers())
+                : CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
 
-private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotion, int pollCount) {
+    private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotion, int pollCount) {
         if (node.getApi().getCommittedMembers().getVotingMembers().contains(member)) {
             promotion.complete(Empty.INSTANCE);
         } else if (!session.isLeader() || pollCount == MAX_PROMOTION_POLL_COUNT) {
@@ -238,9 +253,11 @@ private void pollPromotion(GroupMember member, CompletableFuture<Empty> promotio
         }
     }
 
-    private List<CoordinatorStatus> describeMembers() { return streamMembers().map(this::describeMember).toList(); }
+    private List<CoordinatorStatus> describeMembers() {
+        return streamMembers().map(this::describeMember).toList();
+    }
 
-private CoordinatorStatus describeMember(GroupMember member) {
+    private CoordinatorStatus describeMember(GroupMember member) {
         RaftNodeAdapter.FollowerProgress follower = node.findProgress(member).orElse(null);
         if (follower == null) {
             return new CoordinatorStatus(member.name(), member.address(), Role.LEADER, true, node.getLastIndex());

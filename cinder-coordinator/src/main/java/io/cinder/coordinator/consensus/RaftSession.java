@@ -1,7 +1,5 @@
 package io.cinder.coordinator.consensus;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.cinder.coordinator.consensus.microraft.RaftNodeAdapter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -20,8 +18,10 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,9 +57,9 @@ final class RaftSession implements RaftExecutor.Listener {
     private final NotificationDelayer notifications;
     private final Set<Cancellable> pendingCalls = new LinkedHashSet<>();
     /// The term of each member's last answer to an append.
-private final Map<GroupMember, Integer> responseTerms = new HashMap<>();
+    private final Map<GroupMember, Integer> responseTerms = new HashMap<>();
 
-private LogPosition minimumPosition;
+    private LogPosition minimumPosition;
     private int loggedTerm;
     private long previousAppliedIndex;
 
@@ -154,10 +154,11 @@ private LogPosition minimumPosition;
                 if (envelope.payload() instanceof RaftEnvelope.RequestVote request && request.preVote()) {
                     elections.onPreVoteRequest(envelope.sender(), request.last());
                 }
-                if (envelope.payload() instanceof RaftEnvelope.AppendSuccess || envelope.payload() instanceof RaftEnvelope.AppendFailure) {
- responseTerms.merge(envelope.sender(), envelope.term(), Math::max);
-}
-receiver.receiveEnvelope(envelope);
+                if (envelope.payload() instanceof RaftEnvelope.AppendSuccess
+                        || envelope.payload() instanceof RaftEnvelope.AppendFailure) {
+                    responseTerms.merge(envelope.sender(), envelope.term(), Math::max);
+                }
+                receiver.receiveEnvelope(envelope);
             });
         }
     }
@@ -192,9 +193,11 @@ receiver.receiveEnvelope(envelope);
     }
 
     /// MicroRaft's response times do not show this, because they start at the time of the election.
-boolean hasRespondedInTerm(GroupMember member) { return responseTerms.getOrDefault(member, 0) == node.getTerm(); }
+    boolean hasRespondedInTerm(GroupMember member) {
+        return responseTerms.getOrDefault(member, 0) == node.getTerm();
+    }
 
-Optional<GroupMember> findLeader() {
+    Optional<GroupMember> findLeader() {
         return node.findLeader().map(GroupMember.class::cast);
     }
 

@@ -12,12 +12,12 @@ import java.util.List;
 final class RaftStoreAdapter implements RaftStore {
     private final MemberStorage storage;
     private final RaftExecutor executor;
-private final CommitInference commitInference;
+    private final CommitInference commitInference;
 
     RaftStoreAdapter(MemberStorage storage, RaftExecutor executor, CommitInference commitInference) {
         this.storage = storage;
         this.executor = executor;
-this.commitInference = commitInference;
+        this.commitInference = commitInference;
     }
 
     @Override
@@ -29,15 +29,16 @@ this.commitInference = commitInference;
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
         executor.runGuarded(() -> {
-for (LogEntry logEntry : entries) {
- RaftEntry entry = RaftModels.toEntry(logEntry);
- storage.appendEntry(entry);
- commitInference.recordEntry(entry);
- if (commitInference.isCommittedBySync(entry)) {
-  // The entry and this index become durable in one block.
-  storage.advanceCommitIndex(entry.position().index());
- }
-}});
+            for (LogEntry logEntry : entries) {
+                RaftEntry entry = RaftModels.toEntry(logEntry);
+                storage.appendEntry(entry);
+                commitInference.recordEntry(entry);
+                if (commitInference.isCommittedBySync(entry)) {
+                    // The entry and this index become durable in one block.
+                    storage.advanceCommitIndex(entry.position().index());
+                }
+            }
+        });
     }
 
     @Override

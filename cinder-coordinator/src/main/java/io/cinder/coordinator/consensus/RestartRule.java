@@ -1,13 +1,13 @@
 package io.cinder.coordinator.consensus;
 
-import java.util.Set;
-import io.cinder.protocol.transport.Address;
 import io.cinder.coordinator.consensus.MemberStatus.DiskState;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.transport.Address;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +93,14 @@ final class RestartRule {
                 return isNewGroup(list) ? new Creation(list) : new Postponement(describeShortage(list));
             }
         }
-MemberList lastList = newest.memberLists().getLast();
-List<GroupMember> unreachable = listPossibleLaterVoters(newest).stream().filter(other -> !hasReplied(other)).toList();
-if (!unreachable.isEmpty() && !(diskCurrent && isInIntactMajority(lastList))) {
- return new Postponement("Joining needs a reply from coordinators=%s, which may have joined voters=%s. %s".formatted(unreachable, lastList.voters(), describeRecovery(lastList)));
-}
+        MemberList lastList = newest.memberLists().getLast();
+        List<GroupMember> unreachable = listPossibleLaterVoters(newest).stream()
+                .filter(other -> !hasReplied(other))
+                .toList();
+        if (!unreachable.isEmpty() && !(diskCurrent && isInIntactMajority(lastList))) {
+            return new Postponement("Joining needs a reply from coordinators=%s, which may have joined voters=%s. %s"
+                    .formatted(unreachable, lastList.voters(), describeRecovery(lastList)));
+        }
         int term = statuses.stream().mapToInt(MemberStatus::term).max().orElseThrow();
         return new Admission(member.get(), cluster, newest.initialMembers(), term, findMinimumPosition(newest));
     }
@@ -130,22 +133,29 @@ if (!unreachable.isEmpty() && !(diskCurrent && isInIntactMajority(lastList))) {
         return peers.stream().filter(this::isIntact).count() >= getRequiredReplyCount(list);
     }
 
-    /// Returns the coordinators that can be in a quorum of a later member list without any voting peer of the newest
-/// known one. With three or more voters, each quorum of the next list includes a peer that has replied.
-private List<GroupMember> listPossibleLaterVoters(MemberStatus newest) {
- MemberList list = newest.memberLists().getLast();
- if (list.voters().size() > 2 || list.voters().stream().noneMatch(settings::isLocalMember)) {
-  return List.of();
- }
- // Of two voters, one can drop the other unnoticed, and then add members that only the settings show. A member
- // that is known to have lost entries also asks the former members, which may have been added again.
- Stream<MemberList> knownLists = local.diskState() == DiskState.INTACT
-   ? Stream.concat(Stream.of(newest.initialMembers()), newest.memberLists().stream()) : Stream.of(list);
- Set<Address> knownAddresses = knownLists.flatMap(known -> known.listMembers().stream()).map(GroupMember::address).collect(Collectors.toSet());
- return Stream.concat(list.learners().stream(), settings.listMembers(0).stream().filter(member -> !knownAddresses.contains(member.address()))).toList();
-}
+    /// Returns the coordinators that can be in a quorum of a later member list without any voting peer of the
+    /// newest known one. With three or more voters, each quorum of the next list includes a peer that has replied.
+    private List<GroupMember> listPossibleLaterVoters(MemberStatus newest) {
+        MemberList list = newest.memberLists().getLast();
+        if (list.voters().size() > 2 || list.voters().stream().noneMatch(settings::isLocalMember)) {
+            return List.of();
+        }
+        // Of two voters, one can drop the other unnoticed, and then add members that only the settings show. A member
+        // that is known to have lost entries also asks the former members, which may have been added again.
+        Stream<MemberList> knownLists = local.diskState() == DiskState.INTACT
+                ? Stream.concat(Stream.of(newest.initialMembers()), newest.memberLists().stream())
+                : Stream.of(list);
+        Set<Address> knownAddresses = knownLists
+                .flatMap(known -> known.listMembers().stream())
+                .map(GroupMember::address)
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        list.learners().stream(),
+                        settings.listMembers(0).stream().filter(member -> !knownAddresses.contains(member.address())))
+                .toList();
+    }
 
-/// A current disk has forgotten nothing, so its member needs only the majority that Raft needs.
+    /// A current disk has forgotten nothing, so its member needs only the majority that Raft needs.
     private boolean isInIntactMajority(MemberList list) {
         // A group that started before all disks were initialized would mistake the empty one for a lost one.
         boolean groupStarted =
@@ -209,13 +219,16 @@ private List<GroupMember> listPossibleLaterVoters(MemberStatus newest) {
         String requirement = soleVoter
                 ? "an intact data directory and a reply from every configured coordinator"
                 : getRequiredReplyCount(list) + " peers with intact data directories";
-        
-        return "Joining needs %s, and creating a cluster needs all coordinators with equal settings; found: %s. %s"
-                .formatted(requirement, states, describeRecovery(list)); }
 
-private String describeRecovery(MemberList list) { return isInIntactMajority(list)
+        return "Joining needs %s, and creating a cluster needs all coordinators with equal settings; found: %s. %s"
+                .formatted(requirement, states, describeRecovery(list));
+    }
+
+    private String describeRecovery(MemberList list) {
+        return isInIntactMajority(list)
                 ? "If this data directory was never replaced by an older copy, run 'cinder coordinator recover --disk-is-current'"
-                : "If their data is lost permanently, see 'cinder coordinator recover --help'"; }
+                : "If their data is lost permanently, see 'cinder coordinator recover --help'";
+    }
 
     private boolean supersedesLocalCluster(ClusterIdentity peerCluster) {
         ClusterIdentity localCluster = local.cluster();

@@ -16,9 +16,9 @@ public interface StateMachine {
     Optional<ClusterIdentity> findClusterIdentity();
 
     /// Returns the feature level after the last applied entry.
-int getFeatureLevel();
+    int getFeatureLevel();
 
-/// Discards the state in memory and reads it from the store, after a checkpoint replaced the store's contents.
+    /// Discards the state in memory and reads it from the store, after a checkpoint replaced the store's contents.
     void reloadState();
 
     /// With `true`, this member leads and has applied every entry of earlier terms.

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.machine;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import com.google.common.base.Suppliers;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.codec.RecordCodec;
@@ -9,6 +8,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.coordinator.VerifyLogPosition;
 import io.cinder.protocol.ddl.DdlCommand;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -95,18 +95,25 @@ public final class CommandProcessor {
         return commandCodec.get().encode(new Envelope(command));
     }
 
-    /// Returns whether the leader must check the preconditions of `command`. A repeat gets the first outcome instead.
-boolean needsCheckBeforeProposal(Command<?> command) {
- return !appliesPreconditions() && handlers.hasPreconditions(command) && !(command instanceof DdlCommand ddl && ddlOutcomes.hasOutcome(ddl.requestId()));
-}
+    /// Returns whether the leader must check the preconditions of `command`. A repeat gets the first outcome
+    /// instead.
+    boolean needsCheckBeforeProposal(Command<?> command) {
+        return !appliesPreconditions()
+                && handlers.hasPreconditions(command)
+                && !(command instanceof DdlCommand ddl && ddlOutcomes.hasOutcome(ddl.requestId()));
+    }
 
-private boolean appliesPreconditions() { return store.getFeatureLevel() >= FeatureLevel.LEVEL_3; }
+    private boolean appliesPreconditions() {
+        return store.getFeatureLevel() >= FeatureLevel.LEVEL_3;
+    }
 
-private CommandOutcome applyCommand(Command<?> command) {
+    private CommandOutcome applyCommand(Command<?> command) {
         long initialWriteCount = store.getWriteCount();
         try {
-            if (appliesPreconditions()) { handlers.checkPreconditions(command); }
-return new CommandOutcome.Applied(handlers.handleRequest(command));
+            if (appliesPreconditions()) {
+                handlers.checkPreconditions(command);
+            }
+            return new CommandOutcome.Applied(handlers.handleRequest(command));
         } catch (CinderException failure) {
             // A fault of this member's store is no refusal: the other members would apply the command.
             if (KeyValueStore.isStoreFailure(failure) || store.getWriteCount() != initialWriteCount) {

@@ -29,9 +29,11 @@ final class DdlOutcomes {
         storedOutcomes.forEachValue(outcome -> outcomes.put(outcome.requestId(), outcome));
     }
 
-    boolean hasOutcome(UUID requestId) { return outcomes.containsKey(requestId); }
+    boolean hasOutcome(UUID requestId) {
+        return outcomes.containsKey(requestId);
+    }
 
-CommandOutcome applyOnce(UUID requestId, Supplier<CommandOutcome> command) {
+    CommandOutcome applyOnce(UUID requestId, Supplier<CommandOutcome> command) {
         Outcome known = outcomes.get(requestId);
         if (known != null) {
             return Objects.requireNonNullElse(known.refusal(), new CommandOutcome.Applied(Empty.INSTANCE));

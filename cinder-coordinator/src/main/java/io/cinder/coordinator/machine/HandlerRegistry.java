@@ -19,7 +19,7 @@ import java.util.function.Function;
 public final class HandlerRegistry {
     private final Map<Class<?>, Function<Object, ?>> handlers = new HashMap<>();
     private final Map<Class<?>, Consumer<Command<?>>> preconditions = new HashMap<>();
-private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
+    private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
     private final List<Consumer<RequestService>> endpoints = new ArrayList<>();
 
     HandlerRegistry() {}
@@ -50,16 +50,17 @@ private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>()
         commandTypes.add(type);
     }
 
-    /// Registers a check that refuses commands which release 0.2.0 accepted. It throws a `CinderException`, and changes
-/// nothing.
-///
-/// From feature level 3, it runs before the command's handler. At earlier levels, logged commands must keep their
-/// effect, so the leader runs it before it proposes the command, without the effects of the entries in flight.
-public <C extends Command<?>> void addPrecondition(Class<C> type, Consumer<C> check) {
- preconditions.merge(type, command -> check.accept(type.cast(command)), Consumer::andThen);
-}
+    /// Registers a check that refuses commands which release 0.2.0 accepted. It throws a `CinderException`, and
+    /// changes nothing.
+    ///
+    /// From feature level 3, it runs before the command's handler. At earlier levels, logged commands must keep
+    /// their effect, so the leader runs it before it proposes the command, without the effects of the entries in
+    /// flight.
+    public <C extends Command<?>> void addPrecondition(Class<C> type, Consumer<C> check) {
+        preconditions.merge(type, command -> check.accept(type.cast(command)), Consumer::andThen);
+    }
 
-/// Registers a read. Its response must not share mutable objects with the state.
+    /// Registers a read. Its response must not share mutable objects with the state.
     public <R, Q extends LinearizableRead<R>> void addRead(Class<Q> type, Function<Q, R> handler) {
         addHandler(type, handler);
         endpoints.add(service -> service.serveRead(type));
@@ -70,11 +71,15 @@ public <C extends Command<?>> void addPrecondition(Class<C> type, Consumer<C> ch
         return (R) requireNonNull(handlers.get(request.getClass())).apply(request);
     }
 
-    boolean hasPreconditions(Command<?> command) { return preconditions.containsKey(command.getClass()); }
+    boolean hasPreconditions(Command<?> command) {
+        return preconditions.containsKey(command.getClass());
+    }
 
-void checkPreconditions(Command<?> command) { preconditions.getOrDefault(command.getClass(), _ -> {}).accept(command); }
+    void checkPreconditions(Command<?> command) {
+        preconditions.getOrDefault(command.getClass(), _ -> {}).accept(command);
+    }
 
-List<Class<? extends Command<?>>> getCommandTypes() {
+    List<Class<? extends Command<?>>> getCommandTypes() {
         return commandTypes;
     }
 

@@ -1,10 +1,10 @@
 package io.cinder.coordinator.machine;
 
-import java.util.concurrent.CompletableFuture;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.rpc.Rpc;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /// Serves the registered commands and reads over RPC. Confined to the event loop.
@@ -39,12 +39,16 @@ public final class RequestService {
                         .thenApply(_ -> processor.get().getHandlers().handleRequest(read)));
     }
 
-private <R> CompletableFuture<R> submitCommand(Command<R> command) {
- if (!processor.get().needsCheckBeforeProposal(command)) { return batcher.get().submitCommand(command); }
- // A deposed leader must not refuse a command because of its outdated state.
- return log.confirmLeadership().thenCompose(_ -> {
-  if (processor.get().needsCheckBeforeProposal(command)) { processor.get().getHandlers().checkPreconditions(command); }
-  return batcher.get().submitCommand(command);
- });
-}
+    private <R> CompletableFuture<R> submitCommand(Command<R> command) {
+        if (!processor.get().needsCheckBeforeProposal(command)) {
+            return batcher.get().submitCommand(command);
+        }
+        // A deposed leader must not refuse a command because of its outdated state.
+        return log.confirmLeadership().thenCompose(_ -> {
+            if (processor.get().needsCheckBeforeProposal(command)) {
+                processor.get().getHandlers().checkPreconditions(command);
+            }
+            return batcher.get().submitCommand(command);
+        });
+    }
 }

@@ -102,13 +102,15 @@ public final class PartitionAllocator {
         return partition;
     }
 
-    /// Counts nodes in any state, as placement does. With fewer nodes than replicas, release 0.2.0 halts at the entry, so
-/// this condition needs no feature level.
-static boolean canAddStripe(PartitionState partition, NodeRegistry nodes) {
- return partition.canAddStripe() && nodes.getNodes().size() >= partition.getTable().getDescriptor().definition().replicaCount();
-}
+    /// Counts nodes in any state, as placement does. With fewer nodes than replicas, release 0.2.0 halts at the
+    /// entry, so this condition needs no feature level.
+    static boolean canAddStripe(PartitionState partition, NodeRegistry nodes) {
+        return partition.canAddStripe()
+                && nodes.getNodes().size()
+                        >= partition.getTable().getDescriptor().definition().replicaCount();
+    }
 
-private void addStripeAfter(TabletState lastTablet) {
+    private void addStripeAfter(TabletState lastTablet) {
         PartitionState partition = lastTablet.getPartition();
         TableState table = partition.getTable();
         if (canAddStripe(partition, nodes)

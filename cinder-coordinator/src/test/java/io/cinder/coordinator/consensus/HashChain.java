@@ -1,12 +1,12 @@
 package io.cinder.coordinator.consensus;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.store.KeyValueStore.Keyspace;
 import io.cinder.core.codec.RecordCodec;
 import io.cinder.protocol.membership.ClusterIdentity;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ final class HashChain implements StateMachine {
     private final KeyValueStore store;
     private final List<State> history;
     int featureLevel = FeatureLevel.SUPPORTED;
-private State state;
+    private State state;
     private Runnable applyListener = () -> {};
 
     /// @param history the state after each entry, shared by all members
@@ -61,10 +61,12 @@ private State state;
     }
 
     @Override
-    public int getFeatureLevel() { return featureLevel; }
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
 
-@Override
-public void reloadState() {
+    @Override
+    public void reloadState() {
         byte[] stored = store.getValue(Keyspace.STATE, KEY);
         state = stored == null ? new State(0, 0, 0, 0, 0) : CODEC.decode(stored);
     }

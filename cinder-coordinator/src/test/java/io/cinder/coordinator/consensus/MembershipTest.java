@@ -102,62 +102,71 @@ class MembershipTest {
     }
 
     @Test
-void waitsForLearnerWhosePromotionTheOnlyPeerMissed() {
- SimulatedGroup group = SimulatedGroup.startGroup(simulation, 2);
- Member leader = group.waitForLeader();
- Member follower = group.listFollowers().getFirst();
- Member added = group.addProcesses(1).getFirst();
- simulation.runFor(Duration.ofSeconds(1));
- var addition = leader.sendRequest(new AddCoordinator(added.getName(), added.getAddress()));
- simulation.runUntil(() -> added.getAppliedIndex() > 0);
- follower.process.kill();
- simulation.await(addition);
- group.commitEntries(3);
- long commitIndex = group.getCommitIndex();
+    void waitsForLearnerWhosePromotionTheOnlyPeerMissed() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 2);
+        Member leader = group.waitForLeader();
+        Member follower = group.listFollowers().getFirst();
+        Member added = group.addProcesses(1).getFirst();
+        simulation.runFor(Duration.ofSeconds(1));
+        var addition = leader.sendRequest(new AddCoordinator(added.getName(), added.getAddress()));
+        simulation.runUntil(() -> added.getAppliedIndex() > 0);
+        follower.process.kill();
+        simulation.await(addition);
+        group.commitEntries(3);
+        long commitIndex = group.getCommitIndex();
 
- added.process.kill();
- leader.restartWithEmptyDisk();
- follower.restart();
- assertNoLeaderIsElected(group);
+        added.process.kill();
+        leader.restartWithEmptyDisk();
+        follower.restart();
+        assertNoLeaderIsElected(group);
 
- added.restart();
- assertThat(group.waitForLeader().getAppliedIndex()).isEqualTo(commitIndex);
-}
+        added.restart();
+        assertThat(group.waitForLeader().getAppliedIndex()).isEqualTo(commitIndex);
+    }
 
-@Test
-void admitsNoEmptiedMemberThroughDroppedPeer() {
- SimulatedGroup group = SimulatedGroup.startGroup(simulation, 2);
- Member leader = group.waitForLeader();
- Member dropped = group.listFollowers().getFirst();
- SimulatedDisk.Snapshot diskBeforeDrop = dropped.process.getDisk().takeSnapshot();
- group.callLeader(new DropCoordinator(dropped.getName()));
- addMembers(group, 2);
- group.commitEntries(3);
- leader.settings = new GroupSettings(leader.getName(), group.getMembers().getLast().settings.addressesByName());
+    @Test
+    void admitsNoEmptiedMemberThroughDroppedPeer() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 2);
+        Member leader = group.waitForLeader();
+        Member dropped = group.listFollowers().getFirst();
+        SimulatedDisk.Snapshot diskBeforeDrop = dropped.process.getDisk().takeSnapshot();
+        group.callLeader(new DropCoordinator(dropped.getName()));
+        addMembers(group, 2);
+        group.commitEntries(3);
+        leader.settings = new GroupSettings(
+                leader.getName(), group.getMembers().getLast().settings.addressesByName());
 
- group.getMembers().forEach(member -> member.process.kill());
- dropped.restartWithDisk(diskBeforeDrop);
- leader.restartWithEmptyDisk();
+        group.getMembers().forEach(member -> member.process.kill());
+        dropped.restartWithDisk(diskBeforeDrop);
+        leader.restartWithEmptyDisk();
 
- assertNoLeaderIsElected(group);
-}
+        assertNoLeaderIsElected(group);
+    }
 
-@Test
-void countsDeadMemberAsUnresponsiveDirectlyAfterElection() {
- SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
- Member dead = group.waitForLeader();
- dead.process.kill();
- Member follower = group.listFollowers().stream().filter(member -> !member.equals(dead)).findFirst().orElseThrow();
+    @Test
+    void countsDeadMemberAsUnresponsiveDirectlyAfterElection() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member dead = group.waitForLeader();
+        dead.process.kill();
+        Member follower = group.listFollowers().stream()
+                .filter(member -> !member.equals(dead))
+                .findFirst()
+                .orElseThrow();
 
- assertThat(group.callLeader(new ListCoordinators()).coordinators()).filteredOn(status -> !status.responsive()).extracting(ListCoordinators.CoordinatorStatus::name).containsExactly(dead.getName());
- assertThatThrownBy(() -> group.callLeader(new DropCoordinator(follower.getName()))).hasMessageContaining("no responsive majority");
-}
+        assertThat(group.callLeader(new ListCoordinators()).coordinators())
+                .filteredOn(status -> !status.responsive())
+                .extracting(ListCoordinators.CoordinatorStatus::name)
+                .containsExactly(dead.getName());
+        assertThatThrownBy(() -> group.callLeader(new DropCoordinator(follower.getName())))
+                .hasMessageContaining("no responsive majority");
+    }
 
-private void assertNoLeaderIsElected(SimulatedGroup group) {
- assertThat(simulation.tryRunUntil(() -> group.streamLeaders().findAny().isPresent(), Duration.ofSeconds(20))).isFalse();
-}
+    private void assertNoLeaderIsElected(SimulatedGroup group) {
+        assertThat(simulation.tryRunUntil(() -> group.streamLeaders().findAny().isPresent(), Duration.ofSeconds(20)))
+                .isFalse();
+    }
 
-private void addMembers(SimulatedGroup group, int count) {
+    private void addMembers(SimulatedGroup group, int count) {
         List<Member> added = group.addProcesses(count);
         simulation.runUntil(() -> added.stream()
                 .allMatch(member ->

@@ -234,30 +234,30 @@ class RestartTest {
     }
 
     @Test
-void recoversLastCommitFromFollowerOfThreeThatSyncedIt() throws IOException {
- SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
- Member survivor = group.listFollowers().getFirst();
- group.listFollowers().getLast().process.kill();
- group.commitEntries(1);
- long commitIndex = group.getCommitIndex();
- group.waitForLeader().process.failPower();
- survivor.process.failPower();
+    void recoversLastCommitFromFollowerOfThreeThatSyncedIt() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member survivor = group.listFollowers().getFirst();
+        group.listFollowers().getLast().process.kill();
+        group.commitEntries(1);
+        long commitIndex = group.getCommitIndex();
+        group.waitForLeader().process.failPower();
+        survivor.process.failPower();
 
- assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
-}
+        assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
+    }
 
-@Test
-void recoversFromFollowerOfFiveWithoutEntryThatAnotherLeaderReplaced() throws IOException {
- SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
- Member survivor = group.listFollowers().getFirst();
- long commitIndex = group.getCommitIndex();
- network.partition(List.of(group.waitForLeader().getAddress(), survivor.getAddress()));
- group.commitEntries(1);
+    @Test
+    void recoversFromFollowerOfFiveWithoutEntryThatAnotherLeaderReplaced() throws IOException {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
+        Member survivor = group.listFollowers().getFirst();
+        long commitIndex = group.getCommitIndex();
+        network.partition(List.of(group.waitForLeader().getAddress(), survivor.getAddress()));
+        group.commitEntries(1);
 
- assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
-}
+        assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
+    }
 
-@Test
+    @Test
     void recoversWithoutEntryThatAnotherLeaderReplaced() throws IOException {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
         Member survivor = group.waitForLeader();

@@ -1,7 +1,5 @@
 package io.cinder.coordinator.consensus;
 
-import io.cinder.protocol.membership.FeatureLevel;
-import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,8 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.coordinator.ProbeLeader;
 import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
@@ -199,7 +199,7 @@ final class SimulatedGroup {
         final SimulatedProcess process;
         GroupSettings settings;
         RaftReplicatedLog log;
-int supportedFeatureLevel = FeatureLevel.SUPPORTED;
+        int supportedFeatureLevel = FeatureLevel.SUPPORTED;
         private HashChain stateMachine;
         private PrometheusRegistry registry;
 
@@ -221,8 +221,12 @@ int supportedFeatureLevel = FeatureLevel.SUPPORTED;
                     CONFIG,
                     registry);
             log.start();
-            process.getRpc().registerHandler(GetSupportedFeatureLevel.class, _ -> CompletableFuture.completedFuture(new GetSupportedFeatureLevel.Response(supportedFeatureLevel)));
-process.getRpc()
+            process.getRpc()
+                    .registerHandler(
+                            GetSupportedFeatureLevel.class,
+                            _ -> CompletableFuture.completedFuture(
+                                    new GetSupportedFeatureLevel.Response(supportedFeatureLevel)));
+            process.getRpc()
                     .registerHandler(
                             ProbeLeader.class, _ -> log.confirmLeadership().thenApply(_ -> Empty.INSTANCE));
         }
@@ -233,9 +237,11 @@ process.getRpc()
         }
 
         /// Lasts until the next restart.
-void setFeatureLevel(int featureLevel) { stateMachine.featureLevel = featureLevel; }
+        void setFeatureLevel(int featureLevel) {
+            stateMachine.featureLevel = featureLevel;
+        }
 
-long readTerm() {
+        long readTerm() {
             var gauge =
                     (GaugeSnapshot) registry.scrape("cinder_raft_term"::equals).get(0);
             return (long) gauge.getDataPoints().getFirst().getValue();

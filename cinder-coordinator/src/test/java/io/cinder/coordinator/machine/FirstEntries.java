@@ -12,9 +12,17 @@ public final class FirstEntries {
         return new CommandBatch(featureLevel, new UUID(7, 7), 0, 0, List.of(), 0, CommandBatch.NO_NONCE).encodeEntry();
     }
 
-/// Returns the first entry of a leader that starts from the state of `processor`.
-public static byte[] encodeNextEntry(CommandProcessor processor, Command<?> command) {
- EntryStamp stamp = processor.getStore().getStamp();
- return new CommandBatch(processor.getStore().getFeatureLevel(), null, stamp.epochMillis(), stamp.logTimeMillis(), List.of(processor.encodeCommand(command)), stamp.logIndex(), CommandBatch.NO_NONCE).encodeEntry();
-}
+    /// Returns the first entry of a leader that starts from the state of `processor`.
+    public static byte[] encodeNextEntry(CommandProcessor processor, Command<?> command) {
+        EntryStamp stamp = processor.getStore().getStamp();
+        return new CommandBatch(
+                        processor.getStore().getFeatureLevel(),
+                        null,
+                        stamp.epochMillis(),
+                        stamp.logTimeMillis(),
+                        List.of(processor.encodeCommand(command)),
+                        stamp.logIndex(),
+                        CommandBatch.NO_NONCE)
+                .encodeEntry();
+    }
 }

@@ -1,11 +1,11 @@
 package io.cinder.protocol.coordinator;
 
-import java.util.UUID;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,7 +21,7 @@ public final class LogPositionTracker {
     private final Scheduler scheduler;
     private final CompletableFuture<CinderException> refusal = new CompletableFuture<>();
     private @Nullable CommittedPosition position;
-private @Nullable UUID registeredClusterId;
+    private @Nullable UUID registeredClusterId;
     private Supplier<CompletableFuture<Void>> positionWriter = CompletableFuture::allOf;
 
     LogPositionTracker(Scheduler scheduler) {
@@ -37,12 +37,16 @@ private @Nullable UUID registeredClusterId;
     }
 
     /// Records the cluster with which a node has registered, because it may not have a position yet.
-public void setClusterId(UUID clusterId) { registeredClusterId = clusterId; }
+    public void setClusterId(UUID clusterId) {
+        registeredClusterId = clusterId;
+    }
 
-/// Returns the cluster whose log this process follows, or null if that is not known yet.
-public @Nullable UUID getClusterId() { return position == null ? registeredClusterId : position.cluster().clusterId(); }
+    /// Returns the cluster whose log this process follows, or null if that is not known yet.
+    public @Nullable UUID getClusterId() {
+        return position == null ? registeredClusterId : position.cluster().clusterId();
+    }
 
-public Optional<CommittedPosition> findPosition() {
+    public Optional<CommittedPosition> findPosition() {
         return Optional.ofNullable(position);
     }
 

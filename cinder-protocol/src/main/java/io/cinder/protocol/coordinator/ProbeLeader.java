@@ -1,9 +1,9 @@
 package io.cinder.protocol.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.rpc.Empty;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /// Succeeds only on a coordinator whose leadership a quorum confirms, so a deposed leader never answers it.
 ///

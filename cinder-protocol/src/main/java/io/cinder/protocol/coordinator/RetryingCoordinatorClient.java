@@ -81,7 +81,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.scheduler = environment.scheduler();
         this.rpc = rpc;
         this.positionTracker = new LogPositionTracker(scheduler);
-this.directory = new CoordinatorDirectory(scheduler, rpc, positionTracker, coordinatorAddresses);
+        this.directory = new CoordinatorDirectory(scheduler, rpc, positionTracker, coordinatorAddresses);
         this.nextProbeNanos = scheduler.getNanoTime();
         this.nextLeaderProbeNanos = nextProbeNanos;
         this.nextAlternativeProbeNanos = nextProbeNanos;

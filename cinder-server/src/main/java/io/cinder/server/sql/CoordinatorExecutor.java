@@ -1,8 +1,5 @@
 package io.cinder.server.sql;
 
-import java.util.concurrent.CompletableFuture;
-import io.cinder.protocol.membership.MemberReleaseCheck;
-import java.util.function.Function;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.LeaderRequest;
@@ -13,11 +10,14 @@ import io.cinder.protocol.membership.FinalizeUpgrade;
 import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
+import io.cinder.protocol.membership.MemberReleaseCheck;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transport.Address;
 import io.cinder.sql.statement.CoordinatorStatement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /// Lists, adds and drops coordinators, and finalizes upgrades. All of it needs ADMIN on `*.*`.
 public final class CoordinatorExecutor implements StatementExecutor<CoordinatorStatement> {
@@ -26,9 +26,10 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
         context.getAccount().checkClusterAdministrator();
         return switch (statement) {
             case CoordinatorStatement.Add(String name, String address) -> {
- Address parsed = parseAddress(address);
- checkReleases(context, members -> MemberReleaseCheck.checkAddition(context.getRpc(), members, parsed));
- yield requestChange(new AddCoordinator(name, parsed), context); }
+                Address parsed = parseAddress(address);
+                checkReleases(context, members -> MemberReleaseCheck.checkAddition(context.getRpc(), members, parsed));
+                yield requestChange(new AddCoordinator(name, parsed), context);
+            }
             case CoordinatorStatement.Drop(String name) -> {
                 // The leader accepts an unknown name, because it cannot tell it from a repeated request.
                 List<String> names = listCoordinators(context).stream()
@@ -40,7 +41,7 @@ public final class CoordinatorExecutor implements StatementExecutor<CoordinatorS
                             "Unknown coordinator '%s'; the members are %s".formatted(name, names));
                 }
                 checkReleases(context, members -> MemberReleaseCheck.checkRemoval(context.getRpc(), members, name));
-yield requestChange(new DropCoordinator(name), context);
+                yield requestChange(new DropCoordinator(name), context);
             }
             case CoordinatorStatement.FinalizeUpgrade() -> finalizeUpgrade(context);
             case CoordinatorStatement.Show() ->
@@ -69,14 +70,15 @@ yield requestChange(new DropCoordinator(name), context);
         return result;
     }
 
-    private static void checkReleases(StatementContext context, Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {
- if (context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2) {
-  List<CoordinatorStatus> members = listCoordinators(context);
-  context.callOnEventLoop(() -> check.apply(members));
- }
-}
+    private static void checkReleases(
+            StatementContext context, Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {
+        if (context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2) {
+            List<CoordinatorStatus> members = listCoordinators(context);
+            context.callOnEventLoop(() -> check.apply(members));
+        }
+    }
 
-private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {
+    private static StatementResult requestChange(LeaderRequest<Empty> change, StatementContext context) {
         context.beginChange();
         context.callCoordinator(change);
         return StatementResult.DONE;

@@ -1,6 +1,5 @@
 package io.cinder.simulation.cluster;
 
-import java.util.Map;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.CoordinatorClient;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +24,7 @@ public final class SimulatedCluster {
     private static final Duration STATEMENT_TIMEOUT = Duration.ofHours(1);
 
     private final Simulation simulation;
-private final ClusterSettings settings;
+    private final ClusterSettings settings;
     private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final SimulatedFileStore fileStore;
@@ -37,7 +37,7 @@ private final ClusterSettings settings;
 
     SimulatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
-this.settings = settings;
+        this.settings = settings;
         this.fileStore = new SimulatedFileStore(simulation.getRandom());
 
         var addressesByName = new LinkedHashMap<String, Address>();
@@ -68,13 +68,13 @@ this.settings = settings;
     }
 
     /// Restarts `process` on an empty disk, as the only coordinator of another cluster.
-public void startForeignCoordinator(SimulatedProcess process) {
- process.kill();
- process.getDisk().wipe();
- new SimulatedCoordinator(process, settings, Map.of(process.getName(), process.getAddress())).restart();
-}
+    public void startForeignCoordinator(SimulatedProcess process) {
+        process.kill();
+        process.getDisk().wipe();
+        new SimulatedCoordinator(process, settings, Map.of(process.getName(), process.getAddress())).restart();
+    }
 
-public Simulation getSimulation() {
+    public Simulation getSimulation() {
         return simulation;
     }
 

@@ -252,8 +252,12 @@ public final class PublishSubscriber {
         if (phase != Phase.POLLING) {
             return;
         }
-        var request =
-                new PollPublishes(context.incarnation().nodeId(), appliedIndex, MAX_POLL_WAIT, context.clusterEpoch(), context.coordinator().getPositionTracker().getClusterId());
+        var request = new PollPublishes(
+                context.incarnation().nodeId(),
+                appliedIndex,
+                MAX_POLL_WAIT,
+                context.clusterEpoch(),
+                context.coordinator().getPositionTracker().getClusterId());
         polls.startAttempt(
                 address,
                 () -> context.rpc().call(address, request, POLL_TIMEOUT),
