@@ -68,7 +68,7 @@ public final class LoadHistory implements StatementExecutor<ShowTransactionState
         DatabaseId databaseId = context.readDatabase(statement.databaseName()).id();
         var reader = new HistoryReader(node, context.getAccount(), context.getRemainingTime());
         Stream<LoadEntry> candidates = streamCandidates(reader, databaseId, statement);
-        return TRANSACTIONS.streamResult(candidates.filter(entry -> {
+        return TRANSACTIONS.withTimeZone(context.getSession().getVariables().getTimeZone()).streamResult(candidates.filter(entry -> {
             context.checkNotCancelled();
             return entry.transaction().databaseId().equals(databaseId)
                     && statement.labelFilter().test(Objects.requireNonNullElse(entry.getLabel(), ""));

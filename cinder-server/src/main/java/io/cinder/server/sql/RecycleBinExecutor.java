@@ -58,7 +58,7 @@ public final class RecycleBinExecutor implements StatementExecutor<RecycleBinSta
         FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "The recycle bin");
         return switch (statement) {
             case RecycleBinStatement.Show(RowFilter filter) ->
-                ITEMS.createResult(streamRecoverableItems(context).toList(), filter);
+                ITEMS.withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(streamRecoverableItems(context).toList(), filter);
             case RecycleBinStatement.RecoverDatabase recover -> recoverDatabase(recover, context);
             case RecycleBinStatement.RecoverTable recover -> recoverTable(recover, context);
             case RecycleBinStatement.RecoverPartition recover -> recoverPartition(recover, context);

@@ -1,5 +1,9 @@
 package io.cinder.server.sql;
 
+import static java.util.Objects.requireNonNull;
+import java.time.ZoneId;
+import java.time.LocalDateTime;
+import java.time.Instant;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResultTable<T> {
     private final List<ResultColumn> columns = new ArrayList<>();
     private final List<Function<T, @Nullable Object>> accessors = new ArrayList<>();
+    private @Nullable ZoneId timeZone;
 
     /// `accessor` returns null or the object that [Values] lists for `type`.
     public ResultTable<T> addColumn(String name, DataType type, Function<T, @Nullable Object> accessor) {
@@ -36,12 +41,21 @@ public final class ResultTable<T> {
         return addColumn(name, DataType.BIGINT, accessor::applyAsLong);
     }
 
-    /// Adds a column of times in UTC. `accessor` returns null or milliseconds since the epoch.
+    /// Adds a column that needs [#withTimeZone]. `accessor` returns null or milliseconds since the epoch.
     public ResultTable<T> addTime(String name, Function<T, @Nullable Long> accessor) {
         return addColumn(name, DataType.ofDateTime(3), element -> {
             Long epochMillis = accessor.apply(element);
-            return epochMillis == null ? null : Values.decodeDateTime(TimeUnit.MILLISECONDS.toMicros(epochMillis));
+            return epochMillis == null ? null : Instant.ofEpochMilli(epochMillis);
         });
+    }
+
+    /// Returns a copy that lists times in the session's zone, in which its statements also read them.
+    public ResultTable<T> withTimeZone(ZoneId sessionZone) {
+        var copy = new ResultTable<T>();
+        copy.columns.addAll(columns);
+        copy.accessors.addAll(accessors);
+        copy.timeZone = sessionZone;
+        return copy;
     }
 
     /// Adds columns that clients expect but that have no meaning in Cinder.
@@ -58,7 +72,10 @@ public final class ResultTable<T> {
 
     List<@Nullable Object> computeRow(T element) {
         List<@Nullable Object> row = new ArrayList<>();
-        accessors.forEach(accessor -> row.add(accessor.apply(element)));
+        for (Function<T, @Nullable Object> accessor : accessors) {
+            Object value = accessor.apply(element);
+            row.add(value instanceof Instant time ? LocalDateTime.ofInstant(time, requireNonNull(timeZone)) : value);
+        }
         return row;
     }
 

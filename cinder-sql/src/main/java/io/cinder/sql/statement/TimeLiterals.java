@@ -1,5 +1,9 @@
 package io.cinder.sql.statement;
 
+import java.time.zone.ZoneOffsetTransition;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.ChronoField;
+import java.time.LocalDateTime;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.time.Instant;
@@ -25,12 +29,24 @@ public final class TimeLiterals {
     public static Instant parseInstant(String text, ZoneId zone) {
         String isoText = text.replace(' ', 'T');
         try {
-            return FORMAT.withZone(zone).parse(isoText.contains("T") ? isoText : isoText + "T00:00", Instant::from);
+            TemporalAccessor time = FORMAT.parse(isoText.contains("T") ? isoText : isoText + "T00:00");
+            return time.isSupported(ChronoField.OFFSET_SECONDS) ? Instant.from(time) : convertLocalTime(LocalDateTime.from(time), zone);
         } catch (DateTimeParseException failure) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Invalid time '%.40s': expected the form 2027-01-08 09:00:00".formatted(text),
                     failure);
         }
+    }
+
+    private static Instant convertLocalTime(LocalDateTime time, ZoneId zone) {
+        ZoneOffsetTransition transition = zone.getRules().getTransition(time);
+        if (transition != null) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "time=%s %s in time_zone=%s: append the UTC offset %s or %s"
+                            .formatted(time, transition.isOverlap() ? "occurs twice" : "does not exist", zone, transition.getOffsetBefore(), transition.getOffsetAfter()));
+        }
+        return time.atZone(zone).toInstant();
     }
 }

@@ -1,5 +1,10 @@
 package io.cinder.tests.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.sql.SQLException;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.sql.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -184,6 +189,27 @@ class CorrectionStatementsTest {
             }
         }
         assertThat(readIds("sales")).containsExactly("1");
+    }
+
+    @Test
+    void revertsFromListedCommitTimeInSessionTimeZone() throws SQLException {
+        pushRows("good", "1,a");
+        pushRows("bad", "2,b");
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET time_zone = 'Europe/Berlin'");
+            ResultSet listed = statement.executeQuery(
+                    "SELECT CAST(COMMIT_TIME AS STRING) FROM information_schema.loads WHERE LABEL = 'bad' AND DB_NAME = '%s'"
+                            .formatted(database));
+            assertThat(listed.next()).isTrue();
+            String revert = "REVERT LOAD WHERE LABEL LIKE '%' AND COMMIT_TIME >= '";
+
+            statement.execute(revert + listed.getString(1) + "'");
+
+            assertThat(readIds("sales")).containsExactly("1");
+            assertThatThrownBy(() -> statement.execute(revert + "2020-10-25 02:30:00'"))
+                    .hasMessageContaining("occurs twice");
+        }
     }
 
     private JsonNode pushRows(String label, String csv) {
