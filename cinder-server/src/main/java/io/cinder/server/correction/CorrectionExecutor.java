@@ -15,9 +15,9 @@ public record CorrectionExecutor(QueryExecutor queries, NodeContext node)
         context.checkWritable();
         StatementResult result = switch (statement) {
             case CorrectionStatement.RevertLabel revert ->
-                new LoadReverter(revert.databaseName(), context).revertLabel(revert.label());
+                new LoadReverter(revert.databaseName(), revert.tableName(), context).revertLabel(revert.label());
             case CorrectionStatement.RevertPattern revert ->
-                new LoadReverter(revert.databaseName(), context).revertMatches(revert);
+                new LoadReverter(revert.databaseName(), revert.tableName(), context).revertMatches(revert);
             case CorrectionStatement.Delete delete ->
                 new RowDeleter(queries, context)
                         .deleteRows(delete, node.environment().wallClock().instant());

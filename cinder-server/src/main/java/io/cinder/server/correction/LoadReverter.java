@@ -1,5 +1,7 @@
 package io.cinder.server.correction;
 
+import io.cinder.core.id.TableId;
+import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.batch.ColumnBatch;
@@ -58,15 +60,26 @@ final class LoadReverter {
     private final StatementContext context;
     private final DatabaseDescriptor database;
 
-    LoadReverter(@Nullable String databaseName, StatementContext context) {
+    /// Null if the statement names no table.
+    private final @Nullable TableId namedTableId;
+
+    LoadReverter(@Nullable String databaseName, @Nullable String tableName, StatementContext context) {
         this.context = context;
         database = context.readDatabase(databaseName);
         FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "REVERT LOAD");
+        if (tableName != null) {
+            context.getAccount().checkPrivilege(Privilege.ADMIN, database.name(), tableName);
+        }
+        namedTableId = tableName == null ? null : context.readCatalog().getTable(database.name(), tableName).id();
     }
 
     StatementResult revertLabel(Label label) {
         List<CommittedLoad> commits = context.callCoordinator(new ListLabelCommits(database.id(), label))
-                .loads();
+                .loads().stream().filter(load -> includesTable(load.tableId())).toList();
+        if (commits.isEmpty() && namedTableId != null) {
+            throw new CinderException(
+                    ErrorCode.TRANSACTION_NOT_FOUND, "Label '%s' is not committed in the table of TABLE_NAME".formatted(label));
+        }
         if (commits.isEmpty()) {
             GetLabelState.Response state = context.callCoordinator(new GetLabelState(database.id(), label));
             throw new CinderException(
@@ -119,6 +132,7 @@ final class LoadReverter {
         if (!matches.stream().allMatch(match -> isAdministrator(match.table()))) {
             throw createDenial();
         }
+        checkUnambiguous(matches);
         context.callCoordinator(new RevertLoads(
                 UUID.randomUUID(),
                 matches.stream()
@@ -130,6 +144,23 @@ final class LoadReverter {
                 matches.size(),
                 labelText,
                 database.name());
+    }
+
+    /// After a restore or a recovery, several tables can have one label, for copied or unrelated loads.
+    private static void checkUnambiguous(List<Match> matches) {
+        Multimaps.index(matches, Match::label).asMap().forEach((label, loads) -> {
+            List<String> tableNames = loads.stream().map(match -> match.table().getName()).distinct().sorted().toList();
+            if (tableNames.size() > 1) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Label '%s' is committed in tables=%s, and nothing was reverted; after the label, add AND TABLE_NAME = 'name'"
+                                .formatted(label, tableNames));
+            }
+        });
+    }
+
+    private boolean includesTable(TableId tableId) {
+        return namedTableId == null || namedTableId.equals(tableId);
     }
 
     private boolean isAdministrator(TableDescriptor table) {
@@ -155,7 +186,7 @@ final class LoadReverter {
             for (TransactionRecord record : page) {
                 Label label = requireNonNull(record.label());
                 if (record.status() instanceof TransactionRecord.Committed commit
-                        && matchesPattern.test(label.text())) {
+                        && includesTable(record.tableId()) && matchesPattern.test(label.text())) {
                     Instant time = Instant.ofEpochMilli(commit.commitEpochMillis());
                     catalog.findTable(record.tableId())
                             .filter(_ -> !time.isBefore(startTime) && time.isBefore(endTime))

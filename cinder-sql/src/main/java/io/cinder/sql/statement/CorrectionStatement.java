@@ -8,17 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /// A statement that removes rows.
 ///
-///     REVERT LOAD [FROM database] WHERE LABEL = "label"
-///     REVERT LOAD [FROM database] WHERE LABEL LIKE "pattern" [AND COMMIT_TIME >= "time"] [AND COMMIT_TIME < "time"]
+///     REVERT LOAD [FROM database] WHERE LABEL = "label" [AND TABLE_NAME = "table"]
+///     REVERT LOAD [FROM database] WHERE LABEL LIKE "pattern" [AND TABLE_NAME = "table"]
+///         [AND COMMIT_TIME >= "time"] [AND COMMIT_TIME < "time"]
 ///     DELETE FROM table [WITH LABEL label] WHERE condition
 ///     ADMIN PURGE TABLE table
 public sealed interface CorrectionStatement {
-    record RevertLabel(@Nullable String databaseName, Label label) implements CorrectionStatement {}
+    record RevertLabel(@Nullable String databaseName, Label label, @Nullable String tableName) implements CorrectionStatement {}
 
     /// @param endTime exclusive
     record RevertPattern(
             @Nullable String databaseName,
-            String pattern,
+            String pattern, @Nullable String tableName,
             @Nullable String startTime,
             @Nullable String endTime) implements CorrectionStatement {}
 
@@ -42,13 +43,18 @@ public sealed interface CorrectionStatement {
         tokens.expect("WHERE LABEL");
         if (!tokens.accept("LIKE")) {
             tokens.expect("=", "LIKE");
-            return new RevertLabel(databaseName, Label.parse(tokens.parseString()));
+            return new RevertLabel(databaseName, Label.parse(tokens.parseString()), parseTableName(tokens));
         }
         return new RevertPattern(
                 databaseName,
                 tokens.parseString(),
+ parseTableName(tokens),
                 tokens.accept("AND COMMIT_TIME > =") ? tokens.parseString() : null,
                 tokens.accept("AND COMMIT_TIME <") ? tokens.parseString() : null);
+    }
+
+    private static @Nullable String parseTableName(TokenCursor tokens) {
+        return tokens.accept("AND TABLE_NAME =") ? tokens.parseString() : null;
     }
 
     private static Delete parseDelete(TokenCursor tokens) {

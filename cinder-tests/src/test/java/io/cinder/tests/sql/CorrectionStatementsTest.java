@@ -212,6 +212,23 @@ class CorrectionStatementsTest {
         }
     }
 
+    @Test
+    void revertsLabelOfSeveralTablesOnlyInNamedTable() {
+        pushRows("batch", "1,a");
+        executeSql("DROP TABLE sales");
+        executeSql("CREATE TABLE sales (id BIGINT NOT NULL, email VARCHAR(64))");
+        pushRows("batch", "2,b");
+        executeSql("RECOVER TABLE sales AS old_sales");
+
+        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'batch'")).contains("add AND TABLE_NAME");
+        assertThat(executeSql("REVERT LOAD WHERE LABEL LIKE 'bat%'")).contains("add AND TABLE_NAME");
+        executeSql("REVERT LOAD WHERE LABEL = 'batch' AND TABLE_NAME = 'sales'");
+
+        assertThat(readIds("sales")).isEmpty();
+        assertThat(readIds("old_sales")).containsExactly("1");
+        assertThat(cluster.queryRows(database, "REVERT LOAD WHERE LABEL LIKE 'bat%' AND TABLE_NAME = 'old_sales'")).hasSize(1);
+    }
+
     private JsonNode pushRows(String label, String csv) {
         return cluster.sendRequest(0, RawRequest.ofPush(database, "sales", label, UTF_8.encode(csv + "\n")))
                 .parseJson();
