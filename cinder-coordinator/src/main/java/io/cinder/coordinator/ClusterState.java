@@ -88,7 +88,7 @@ record ClusterState(
         var recycleBin = new RecycleBin(store, catalog, tablets);
         var feed = new PublishFeed(store, config.publishFeedBytes());
         var versionHistory = new VersionHistory(store, handlers, catalog, tablets);
-        var removals = new RowRemovals(store, tablets, versionHistory);
+        var removals = new RowRemovals(store, tablets, recycleBin, versionHistory);
         var bindingRecords = new BindingRecords(store, handlers, tablets, versions, feed, versionHistory);
         var labels = new LabelTable(store, handlers, catalog);
         var transactions = new OpenTransactions(store);
@@ -113,7 +113,7 @@ record ClusterState(
         committer.addCondition(overwrites);
         handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
 
-        var recycleBinCommands = new RecycleBinCommands(store, catalog, recycleBin, conflicts);
+        var recycleBinCommands = new RecycleBinCommands(store, catalog, recycleBin, removals, conflicts);
         recycleBinCommands.registerHandlers(handlers);
         new AuditLog(store).registerHandlers(handlers);
         new CatalogCommands(catalog, tablets, recycleBin, allocator, conflicts).registerHandlers(handlers);

@@ -94,7 +94,9 @@ final class BackupDriver extends CopyDriver {
                 source.table().definition().schema(),
                 source.tablet().id(),
                 source.tablet().version(),
-                requireNonNull(removalsByTable.get(source.tableId())));
+                RowRemoval.selectForTablet(
+                        requireNonNull(removalsByTable.get(source.tableId())),
+                        source.tablet().id()));
         return context.dispatcher()
                 .findLeastBusyNode(
                         tablet.get().getPlacement().getCurrentNodeIds().stream().map(context.nodes()::getNode))

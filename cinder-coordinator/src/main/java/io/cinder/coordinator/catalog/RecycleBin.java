@@ -75,6 +75,11 @@ public final class RecycleBin {
         return Collections.unmodifiableNavigableMap(entries);
     }
 
+    /// Returns a number that the IDs of all later entries exceed.
+    public long getLastEntryId() {
+        return entryIds.getLastId();
+    }
+
     /// Returns the entries of a table and of its partitions, oldest first.
     public List<Entry> listTableEntries(TableId tableId) {
         return List.copyOf(entriesByTable.get(tableId));

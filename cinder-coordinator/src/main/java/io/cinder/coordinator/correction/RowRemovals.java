@@ -5,8 +5,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
@@ -15,8 +17,10 @@ import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.util.ArrayList;
@@ -41,8 +45,29 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     private static final RecordCodec<RowRemoval> CODEC = RecordCodec.of(RowRemoval.class);
 
     /// @param lastPartitionId later partitions have none of the removed rows
+    /// @param lastRecycledId the newest entry of the recycle bin, which orders the commands of one log entry;
+    ///     0 before feature level 3
     private record Stored(
-            long sequenceNumber, TableId tableId, long logIndex, long lastPartitionId, RowRemoval removal) {}
+            long sequenceNumber,
+            TableId tableId,
+            long logIndex,
+            long lastPartitionId,
+            RowRemoval removal,
+            long lastRecycledId) {
+        Stored excludeTablets(List<TabletId> tabletIds) {
+            return new Stored(
+                    sequenceNumber,
+                    tableId,
+                    logIndex,
+                    lastPartitionId,
+                    removal.excludeTablets(tabletIds),
+                    lastRecycledId);
+        }
+
+        boolean isDeleteAfter(RecycleBin.Entry entry) {
+            return removal.predicate() != null && (logIndex > entry.stamp().logIndex() || lastRecycledId >= entry.id());
+        }
+    }
 
     /// The last release of a table's removals.
     ///
@@ -51,6 +76,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     private final StateStore store;
     private final TabletDirectory tablets;
+    private final RecycleBin recycleBin;
     private final VersionHistory history;
     private final StoredMap<Stored> storedRemovals;
     private final StoredCounter sequenceNumbers;
@@ -63,7 +89,8 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// Every node reads the result after each change.
     private final Map<TableId, List<RowRemoval>> currentRemovalCache = new HashMap<>();
 
-    public RowRemovals(StateStore store, TabletDirectory tablets, VersionHistory history) {
+    public RowRemovals(StateStore store, TabletDirectory tablets, RecycleBin recycleBin, VersionHistory history) {
+        this.recycleBin = recycleBin;
         this.history = history;
         this.store = store;
         this.tablets = tablets;
@@ -170,13 +197,42 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     public void addRemoval(TableState table, RowRemoval removal) {
         TableId tableId = table.getId();
         var stored = new Stored(
-                sequenceNumbers.incrementAndGet(), tableId, store.getLogIndex(), tablets.getLastPartitionId(), removal);
+                sequenceNumbers.incrementAndGet(),
+                tableId,
+                store.getLogIndex(),
+                tablets.getLastPartitionId(),
+                removal,
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? recycleBin.getLastEntryId() : 0);
         storedRemovals.putValue(stored.sequenceNumber(), stored);
         removalsByTable.put(tableId, stored);
         history.addChange(List.of());
         currentRemovalCache.remove(tableId);
         // A table without partitions has no later deletion that would release the record.
         deleteObsoleteRemovals(table);
+    }
+
+    /// Returns whether the table of a recycled partition has had a `DELETE` since its drop.
+    public boolean hasDeleteAfter(RecycleBin.Entry entry) {
+        return removalsByTable.get(recycleBin.getTable(entry).getId()).stream()
+                .anyMatch(stored -> stored.isDeleteAfter(entry));
+    }
+
+    /// Excludes a partition that is being recovered from the deletes since its drop, which never saw its rows. Reverts
+    /// still apply, because they remove all rows of their loads.
+    public void excludeFromLaterDeletes(RecycleBin.Entry entry) {
+        TableId tableId = recycleBin.getTable(entry).getId();
+        List<TabletId> tabletIds = recycleBin.getPartitions(entry).getFirst().getTablets().stream()
+                .map(TabletState::getId)
+                .toList();
+        List<Stored> removals = removalsByTable.get(tableId);
+        for (int index = 0; index < removals.size(); index++) {
+            if (removals.get(index).isDeleteAfter(entry)) {
+                Stored updated = removals.get(index).excludeTablets(tabletIds);
+                removals.set(index, updated);
+                storedRemovals.putValue(updated.sequenceNumber(), updated);
+            }
+        }
+        currentRemovalCache.remove(tableId);
     }
 
     /// Deletes removals whose rows a purge has erased before `barrierIndex`.

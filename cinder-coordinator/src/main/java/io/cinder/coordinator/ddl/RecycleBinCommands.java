@@ -4,6 +4,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
@@ -15,6 +16,7 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.DropCause;
 import io.cinder.protocol.ddl.ListRecycleBin;
 import io.cinder.protocol.ddl.RecoverEntry;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.rpc.Empty;
@@ -33,14 +35,20 @@ public final class RecycleBinCommands {
     private final StateStore store;
     private final CatalogState catalog;
     private final RecycleBin recycleBin;
+    private final RowRemovals removals;
     private final TwoPhaseConflicts conflicts;
     private final StoredCounter earlyExpiryEpochMillis;
 
     public RecycleBinCommands(
-            StateStore store, CatalogState catalog, RecycleBin recycleBin, TwoPhaseConflicts conflicts) {
+            StateStore store,
+            CatalogState catalog,
+            RecycleBin recycleBin,
+            RowRemovals removals,
+            TwoPhaseConflicts conflicts) {
         this.store = store;
         this.catalog = catalog;
         this.recycleBin = recycleBin;
+        this.removals = removals;
         this.conflicts = conflicts;
         earlyExpiryEpochMillis = store.openCounter("earlyExpiryEpochMillis");
     }
@@ -71,6 +79,9 @@ public final class RecycleBinCommands {
                         ErrorCode.INVALID_ARGUMENT, "The object has just been recovered, expired or purged"));
         if (entry.isPartition()) {
             checkPartitionRecoverable(recycleBin.getPartitions(entry).getFirst());
+            if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+                removals.excludeFromLaterDeletes(entry);
+            }
         } else if (entry.table() != null) {
             checkTableRecoverable(entry, command.name());
         } else {
@@ -150,7 +161,10 @@ public final class RecycleBinCommands {
                         .flatMap(member -> recycleBin.getPartitions(member).stream())
                         .mapToLong(PartitionState::getRowCount)
                         .sum(),
-                table == null ? entry.tableCount() - members.size() : 0);
+                table == null ? entry.tableCount() - members.size() : 0,
+                store.getFeatureLevel() < FeatureLevel.LEVEL_3
+                        && entry.isPartition()
+                        && removals.hasDeleteAfter(entry));
     }
 
     private Optional<RecycleBin.Entry> findEntry(long entryId) {

@@ -2,6 +2,7 @@ package io.cinder.protocol.correction;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.metadata.RowRemoval;
@@ -24,6 +25,18 @@ public record ReadPurgeScope(TableId tableId) implements LinearizableRead<ReadPu
             TransactionSet closedTransactions,
             List<TransactionId> openTransactionIds,
             boolean hasDroppedPartitions) {
+        public Scope restrictToTablet(TabletId tabletId) {
+            return new Scope(
+                    tableId,
+                    epoch,
+                    logIndex,
+                    RowRemoval.selectForTablet(removals, tabletId),
+                    minSnapshotIndex,
+                    closedTransactions,
+                    openTransactionIds,
+                    hasDroppedPartitions);
+        }
+
         Scope withLogIndex(long newLogIndex) {
             return new Scope(
                     tableId,

@@ -18,6 +18,8 @@ public record ListRecycleBin(long afterEntryId) implements LinearizableRead<List
     /// @param table null for a database
     /// @param partition null for a database or a table
     /// @param lostTableCount the tables of a database that have left the recycle bin
+    /// @param isSubjectToLaterDelete whether a `DELETE` since the drop would apply to the recovered partition, as
+    ///     it does before feature level 3
     public record Item(
             long entryId,
             DropCause cause,
@@ -27,7 +29,8 @@ public record ListRecycleBin(long afterEntryId) implements LinearizableRead<List
             @Nullable Table table,
             @Nullable Partition partition,
             long rowCount,
-            int lostTableCount) {
+            int lostTableCount,
+            boolean isSubjectToLaterDelete) {
         /// Returns the ID of the partition, table or database.
         public long getObjectId() {
             return partition != null

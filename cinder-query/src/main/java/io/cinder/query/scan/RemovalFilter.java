@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.RowPredicate;
@@ -44,10 +45,13 @@ final class RemovalFilter {
     private final Map<Column, ColumnVector> vectors = new HashMap<>();
     private final Set<Column> decodedColumns = new HashSet<>();
     private final List<Scope> scopes = new ArrayList<>();
+    private List<RowRemoval> tabletRemovals;
+    private @Nullable TabletId currentTabletId;
     private @Nullable Segment currentSegment;
 
     RemovalFilter(List<RowRemoval> removals, ExecutionContext context) {
         this.removals = removals;
+        tabletRemovals = removals;
         this.context = context;
         conditionMemory = new DeleteCondition.SharedMemory(
                 context.memory().openChild(), context.memory().openChild());
@@ -61,6 +65,15 @@ final class RemovalFilter {
                 .flatMap(predicate -> predicate.columns().stream())
                 .distinct()
                 .toList();
+    }
+
+    /// Applies only the removals of this tablet from now on.
+    void openTablet(TabletId tabletId) {
+        if (!tabletId.equals(currentTabletId)) {
+            currentTabletId = tabletId;
+            tabletRemovals = RowRemoval.selectForTablet(removals, tabletId);
+            currentSegment = null;
+        }
     }
 
     /// Moves the remaining ones of the first `rowCount` of `rows` to the start, and returns their count. Blocks.
@@ -113,7 +126,7 @@ final class RemovalFilter {
     private void openSegment(Segment segment, Range<TransactionId> ids) {
         scopes.clear();
         Supplier<List<SegmentVersion>> versions = Suppliers.memoize(segment::readVersions);
-        for (RowRemoval removal : removals) {
+        for (RowRemoval removal : tabletRemovals) {
             TransactionSet transactions = removal.transactions();
             if (!transactions.isUniformBetween(ids.lowerEndpoint(), ids.upperEndpoint())) {
                 var offsets = new BitSet();

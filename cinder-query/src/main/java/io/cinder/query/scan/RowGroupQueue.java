@@ -2,6 +2,7 @@ package io.cinder.query.scan;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Workers;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
@@ -25,7 +26,8 @@ final class RowGroupQueue {
     private final List<DiskQueue> disks;
     private final AtomicInteger nextDiskIndex = new AtomicInteger();
 
-    record RowGroup(TabletSnapshot snapshot, SegmentSelection selection, CachedSegment segment, int index) {}
+    record RowGroup(
+            TabletId tabletId, TabletSnapshot snapshot, SegmentSelection selection, CachedSegment segment, int index) {}
 
     private record DiskQueue(Workers workers, List<Tablet> tablets, AtomicInteger nextTabletIndex) {
         DiskQueue(Workers workers) {
@@ -126,7 +128,11 @@ final class RowGroupQueue {
             int rowGroupIndex = remainingRowGroups.nextSetBit(0);
             remainingRowGroups.clear(rowGroupIndex);
             return new RowGroup(
-                    source.snapshot(), selections.get(segmentIndex), segments.get(segmentIndex), rowGroupIndex);
+                    source.request().tabletId(),
+                    source.snapshot(),
+                    selections.get(segmentIndex),
+                    segments.get(segmentIndex),
+                    rowGroupIndex);
         }
 
         private BitSet selectRowGroups(SegmentSelection selection) {

@@ -194,6 +194,7 @@ final class RowGroupReader {
             if (removalFilter == null || selectedCount == 0) {
                 return selectedCount;
             }
+            removalFilter.openTablet(rowGroup.tabletId());
             return removalFilter.selectRows(
                     rowGroup.segment().getSegment(),
                     rowGroup.segment().getTransactionRange(),

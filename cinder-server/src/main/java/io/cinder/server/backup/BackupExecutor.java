@@ -64,12 +64,17 @@ public record BackupExecutor(FileSource.Factory sources, PropertyCipher cipher)
                 callWithFiles(
                         show.repositoryName(),
                         context,
-                        files -> BackupListings.SNAPSHOTS.withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(
-                                Lists.transform(files.listSnapshotNames(), name -> readSnapshot(files, name, context)),
-                                show.filter()));
+                        files -> BackupListings.SNAPSHOTS
+                                .withTimeZone(
+                                        context.getSession().getVariables().getTimeZone())
+                                .createResult(
+                                        Lists.transform(
+                                                files.listSnapshotNames(), name -> readSnapshot(files, name, context)),
+                                        show.filter()));
             case BackupStatement.ShowJobs show ->
-                BackupListings.JOBS.withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(
-                        listJobs(show.isRestore(), show.databaseName(), context), show.filter());
+                BackupListings.JOBS
+                        .withTimeZone(context.getSession().getVariables().getTimeZone())
+                        .createResult(listJobs(show.isRestore(), show.databaseName(), context), show.filter());
             case BackupStatement.CancelJobs cancel -> cancelJobs(cancel, context);
         };
     }

@@ -1,13 +1,13 @@
 package io.cinder.server.correction;
 
-import io.cinder.core.id.TableId;
-import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimaps;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -70,15 +70,20 @@ final class LoadReverter {
         if (tableName != null) {
             context.getAccount().checkPrivilege(Privilege.ADMIN, database.name(), tableName);
         }
-        namedTableId = tableName == null ? null : context.readCatalog().getTable(database.name(), tableName).id();
+        namedTableId = tableName == null
+                ? null
+                : context.readCatalog().getTable(database.name(), tableName).id();
     }
 
     StatementResult revertLabel(Label label) {
-        List<CommittedLoad> commits = context.callCoordinator(new ListLabelCommits(database.id(), label))
-                .loads().stream().filter(load -> includesTable(load.tableId())).toList();
+        List<CommittedLoad> commits =
+                context.callCoordinator(new ListLabelCommits(database.id(), label)).loads().stream()
+                        .filter(load -> includesTable(load.tableId()))
+                        .toList();
         if (commits.isEmpty() && namedTableId != null) {
             throw new CinderException(
-                    ErrorCode.TRANSACTION_NOT_FOUND, "Label '%s' is not committed in the table of TABLE_NAME".formatted(label));
+                    ErrorCode.TRANSACTION_NOT_FOUND,
+                    "Label '%s' is not committed in the table of TABLE_NAME".formatted(label));
         }
         if (commits.isEmpty()) {
             GetLabelState.Response state = context.callCoordinator(new GetLabelState(database.id(), label));
@@ -149,7 +154,11 @@ final class LoadReverter {
     /// After a restore or a recovery, several tables can have one label, for copied or unrelated loads.
     private static void checkUnambiguous(List<Match> matches) {
         Multimaps.index(matches, Match::label).asMap().forEach((label, loads) -> {
-            List<String> tableNames = loads.stream().map(match -> match.table().getName()).distinct().sorted().toList();
+            List<String> tableNames = loads.stream()
+                    .map(match -> match.table().getName())
+                    .distinct()
+                    .sorted()
+                    .toList();
             if (tableNames.size() > 1) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
@@ -186,7 +195,8 @@ final class LoadReverter {
             for (TransactionRecord record : page) {
                 Label label = requireNonNull(record.label());
                 if (record.status() instanceof TransactionRecord.Committed commit
-                        && includesTable(record.tableId()) && matchesPattern.test(label.text())) {
+                        && includesTable(record.tableId())
+                        && matchesPattern.test(label.text())) {
                     Instant time = Instant.ofEpochMilli(commit.commitEpochMillis());
                     catalog.findTable(record.tableId())
                             .filter(_ -> !time.isBefore(startTime) && time.isBefore(endTime))

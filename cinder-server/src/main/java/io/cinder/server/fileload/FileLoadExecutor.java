@@ -165,7 +165,8 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 .toList();
         return FileLoadListing.createTable(job -> job.transaction().userName().equals(account.name())
                         || account.hasPrivilege(Privilege.SELECT, database.name(), job.tableName()))
-                .withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(jobs, filter);
+                .withTimeZone(context.getSession().getVariables().getTimeZone())
+                .createResult(jobs, filter);
     }
 
     /// Counts only the jobs that did abort, because a commit can come first.

@@ -68,11 +68,13 @@ public final class LoadHistory implements StatementExecutor<ShowTransactionState
         DatabaseId databaseId = context.readDatabase(statement.databaseName()).id();
         var reader = new HistoryReader(node, context.getAccount(), context.getRemainingTime());
         Stream<LoadEntry> candidates = streamCandidates(reader, databaseId, statement);
-        return TRANSACTIONS.withTimeZone(context.getSession().getVariables().getTimeZone()).streamResult(candidates.filter(entry -> {
-            context.checkNotCancelled();
-            return entry.transaction().databaseId().equals(databaseId)
-                    && statement.labelFilter().test(Objects.requireNonNullElse(entry.getLabel(), ""));
-        }));
+        return TRANSACTIONS
+                .withTimeZone(context.getSession().getVariables().getTimeZone())
+                .streamResult(candidates.filter(entry -> {
+                    context.checkNotCancelled();
+                    return entry.transaction().databaseId().equals(databaseId)
+                            && statement.labelFilter().test(Objects.requireNonNullElse(entry.getLabel(), ""));
+                }));
     }
 
     private static Stream<LoadEntry> streamCandidates(

@@ -79,7 +79,8 @@ record RoutineLoadListing(
                 context.callCoordinator(new ListRoutineTasks()).tasks();
         List<CompletableFuture<RoutineLoadListing>> rows =
                 jobs.stream().map(job -> describeJob(job, allTasks, connector)).toList();
-        return COLUMNS.withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(rows.stream().map(context::await).toList(), filter);
+        return COLUMNS.withTimeZone(context.getSession().getVariables().getTimeZone())
+                .createResult(rows.stream().map(context::await).toList(), filter);
     }
 
     private static CompletableFuture<RoutineLoadListing> describeJob(

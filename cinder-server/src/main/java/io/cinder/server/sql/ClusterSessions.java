@@ -110,7 +110,9 @@ public final class ClusterSessions {
     }
 
     StatementResult showSlowQueries(RowFilter filter, StatementContext context) {
-        return SLOW_QUERIES.withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(collectRows(/* listsSlowQueries= */ true, context), filter);
+        return SLOW_QUERIES
+                .withTimeZone(context.getSession().getVariables().getTimeZone())
+                .createResult(collectRows(/* listsSlowQueries= */ true, context), filter);
     }
 
     void killSession(SessionStatement.Kill kill, StatementContext context) {

@@ -58,7 +58,8 @@ public final class RecycleBinExecutor implements StatementExecutor<RecycleBinSta
         FeatureLevel.checkEnabled(context.readCatalog().featureLevel(), FeatureLevel.LEVEL_2, "The recycle bin");
         return switch (statement) {
             case RecycleBinStatement.Show(RowFilter filter) ->
-                ITEMS.withTimeZone(context.getSession().getVariables().getTimeZone()).createResult(streamRecoverableItems(context).toList(), filter);
+                ITEMS.withTimeZone(context.getSession().getVariables().getTimeZone())
+                        .createResult(streamRecoverableItems(context).toList(), filter);
             case RecycleBinStatement.RecoverDatabase recover -> recoverDatabase(recover, context);
             case RecycleBinStatement.RecoverTable recover -> recoverTable(recover, context);
             case RecycleBinStatement.RecoverPartition recover -> recoverPartition(recover, context);
@@ -122,6 +123,12 @@ public final class RecycleBinExecutor implements StatementExecutor<RecycleBinSta
                         && found.partition().key() == key
                         && requireNonNull(found.table()).id().equals(table.id()),
                 context);
+        if (item.isSubjectToLaterDelete()) {
+            FeatureLevel.checkEnabled(
+                    context.readCatalog().featureLevel(),
+                    FeatureLevel.LEVEL_3,
+                    "RECOVER PARTITION after a DELETE on its table");
+        }
         return recoverItem(item, statement.name(), context);
     }
 

@@ -1,20 +1,19 @@
 package io.cinder.server.sql;
 
 import static java.util.Objects.requireNonNull;
-import java.time.ZoneId;
-import java.time.LocalDateTime;
-import java.time.Instant;
+
 import io.cinder.core.schema.DataType;
-import io.cinder.core.schema.Values;
 import io.cinder.query.ResultColumn;
 import io.cinder.sql.statement.RowFilter;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;

@@ -14,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 ///     DELETE FROM table [WITH LABEL label] WHERE condition
 ///     ADMIN PURGE TABLE table
 public sealed interface CorrectionStatement {
-    record RevertLabel(@Nullable String databaseName, Label label, @Nullable String tableName) implements CorrectionStatement {}
+    record RevertLabel(
+            @Nullable String databaseName,
+            Label label,
+            @Nullable String tableName) implements CorrectionStatement {}
 
     /// @param endTime exclusive
     record RevertPattern(
             @Nullable String databaseName,
-            String pattern, @Nullable String tableName,
+            String pattern,
+            @Nullable String tableName,
             @Nullable String startTime,
-            @Nullable String endTime) implements CorrectionStatement {}
+            @Nullable String endTime)
+            implements CorrectionStatement {}
 
     record Delete(QualifiedName table, @Nullable Label label, String condition) implements CorrectionStatement {}
 
@@ -48,7 +53,7 @@ public sealed interface CorrectionStatement {
         return new RevertPattern(
                 databaseName,
                 tokens.parseString(),
- parseTableName(tokens),
+                parseTableName(tokens),
                 tokens.accept("AND COMMIT_TIME > =") ? tokens.parseString() : null,
                 tokens.accept("AND COMMIT_TIME <") ? tokens.parseString() : null);
     }

@@ -1,17 +1,17 @@
 package io.cinder.sql.statement;
 
-import java.time.zone.ZoneOffsetTransition;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.ChronoField;
-import java.time.LocalDateTime;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Locale;
 
 /// Parses the times with which statements refer to commits.
@@ -30,7 +30,9 @@ public final class TimeLiterals {
         String isoText = text.replace(' ', 'T');
         try {
             TemporalAccessor time = FORMAT.parse(isoText.contains("T") ? isoText : isoText + "T00:00");
-            return time.isSupported(ChronoField.OFFSET_SECONDS) ? Instant.from(time) : convertLocalTime(LocalDateTime.from(time), zone);
+            return time.isSupported(ChronoField.OFFSET_SECONDS)
+                    ? Instant.from(time)
+                    : convertLocalTime(LocalDateTime.from(time), zone);
         } catch (DateTimeParseException failure) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -45,7 +47,12 @@ public final class TimeLiterals {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
                     "time=%s %s in time_zone=%s: append the UTC offset %s or %s"
-                            .formatted(time, transition.isOverlap() ? "occurs twice" : "does not exist", zone, transition.getOffsetBefore(), transition.getOffsetAfter()));
+                            .formatted(
+                                    time,
+                                    transition.isOverlap() ? "occurs twice" : "does not exist",
+                                    zone,
+                                    transition.getOffsetBefore(),
+                                    transition.getOffsetAfter()));
         }
         return time.atZone(zone).toInstant();
     }

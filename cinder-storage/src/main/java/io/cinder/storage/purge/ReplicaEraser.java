@@ -35,7 +35,8 @@ public record ReplicaEraser(
         RowsetVerifier verifier,
         RemovedRowFinder finder) {
     /// Returns whether any of the replica's current rowsets has such rows.
-    CompletableFuture<Boolean> eraseRows(Replica replica, ReadPurgeScope.Scope scope) {
+    CompletableFuture<Boolean> eraseRows(Replica replica, ReadPurgeScope.Scope tableScope) {
+        ReadPurgeScope.Scope scope = tableScope.restrictToTablet(replica.getTabletId());
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
         if (replica.isRemoved() || scope.removals().isEmpty()) {
             return result;

@@ -48,8 +48,10 @@ class CatalogStatementsTest {
                         "INSERT INTO old_sales WITH LABEL first VALUES (1, '2020-01-01', 'a'), (2, '2020-01-09', 'b')"))
                 .contains("Label Already Exists");
         assertThat(readIds("old_sales")).containsExactly("1", "2");
-        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'first' AND TABLE_NAME = 'old_sales'")).contains("\"affectedRows\":2");
-        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'first' AND TABLE_NAME = 'sales'")).contains("\"affectedRows\":1");
+        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'first' AND TABLE_NAME = 'old_sales'"))
+                .contains("\"affectedRows\":2");
+        assertThat(executeSql("REVERT LOAD WHERE LABEL = 'first' AND TABLE_NAME = 'sales'"))
+                .contains("\"affectedRows\":1");
         assertThat(readIds("old_sales UNION SELECT id FROM sales")).isEmpty();
         executeAll("DROP TABLE old_sales FORCE");
         assertThat(executeSql("RECOVER TABLE old_sales")).contains("The recycle bin has no table");

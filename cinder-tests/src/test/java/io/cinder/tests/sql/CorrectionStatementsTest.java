@@ -1,12 +1,8 @@
 package io.cinder.tests.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.sql.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.tests.harness.SharedCluster;
@@ -14,6 +10,10 @@ import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawHttpClient;
 import io.cinder.tools.support.RawRequest;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.Base64;
@@ -226,7 +226,27 @@ class CorrectionStatementsTest {
 
         assertThat(readIds("sales")).isEmpty();
         assertThat(readIds("old_sales")).containsExactly("1");
-        assertThat(cluster.queryRows(database, "REVERT LOAD WHERE LABEL LIKE 'bat%' AND TABLE_NAME = 'old_sales'")).hasSize(1);
+        assertThat(cluster.queryRows(database, "REVERT LOAD WHERE LABEL LIKE 'bat%' AND TABLE_NAME = 'old_sales'"))
+                .hasSize(1);
+    }
+
+    @Test
+    void recoversRowsThatWereInRecycleBinDuringDelete() {
+        pushRows("first", "1,a\n2,b\n3,c");
+        pushRows("reverted", "4,d");
+        executeSql("DELETE FROM sales WHERE id = 1");
+        executeSql("TRUNCATE TABLE sales");
+        pushRows("second", "5,e");
+        assertThat(executeSql("DELETE FROM sales WHERE id > 0")).contains("\"affectedRows\":1");
+        executeSql("REVERT LOAD WHERE LABEL = 'reverted'");
+        executeSql("TRUNCATE TABLE sales FORCE");
+
+        cluster.queryRows(database, "RECOVER PARTITION pdefault FROM sales");
+
+        assertThat(readIds("sales")).containsExactly("2", "3");
+        executeSql("DELETE FROM sales WHERE id = 2");
+        cluster.queryRows(database, "ADMIN PURGE TABLE sales");
+        assertThat(readIds("sales")).containsExactly("3");
     }
 
     private JsonNode pushRows(String label, String csv) {
