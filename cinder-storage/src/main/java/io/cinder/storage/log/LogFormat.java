@@ -2,6 +2,8 @@ package io.cinder.storage.log;
 
 import static io.cinder.core.codec.StoredFormats.computeChecksum;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinder.core.codec.StoredFormats;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
@@ -25,6 +27,11 @@ import java.util.OptionalLong;
 ///
 /// A recycled file gets a new random salt, which invalidates the records of its earlier use. The first invalid record
 /// ends a file; nothing is appended to a file after a failed write or a restart.
+///
+/// The checksum cannot tell a segment from an old one of the same layout that a torn write has left; see
+/// [SegmentFingerprint]. So a *fingerprint record* precedes each record. It has no segments, which makes releases
+/// before
+/// 0.3.0 skip it, and in place of a transaction ID the byte 0x7F and a 56-bit hash of the segments' fingerprints.
 final class LogFormat {
     static final int HEADER_BYTES = 20;
 
@@ -32,6 +39,7 @@ final class LogFormat {
     private static final int FORMAT_VERSION = 1;
     private static final int RECORD_HEADER_BYTES = 24;
     private static final int SEGMENT_HEADER_BYTES = 20;
+    private static final long FINGERPRINT_PREFIX = 0x7FL << 56;
 
     private LogFormat() {}
 
@@ -44,8 +52,9 @@ final class LogFormat {
                 .flip();
     }
 
+    /// Includes the fingerprint record.
     static int computeRecordSize(List<Prepare.PendingSegment> segments) {
-        int sizeBytes = RECORD_HEADER_BYTES;
+        int sizeBytes = 2 * RECORD_HEADER_BYTES;
         for (Prepare.PendingSegment segment : segments) {
             sizeBytes += SEGMENT_HEADER_BYTES + segment.bytes().remaining();
         }
@@ -55,11 +64,9 @@ final class LogFormat {
     /// Appends a record to `contents`, whose indexes are offsets in the file.
     static List<LoggedSegment> encodeRecord(
             LogFile logFile, TransactionId transactionId, List<Prepare.PendingSegment> segments, ByteBuffer contents) {
-        int startOffset = contents.position();
-        contents.putInt(0)
-                .putLong(logFile.salt())
-                .putInt(computeRecordSize(segments))
-                .putLong(transactionId.value());
+        int fingerprintOffset = contents.position();
+        int startOffset = fingerprintOffset + RECORD_HEADER_BYTES;
+        contents.position(startOffset + RECORD_HEADER_BYTES);
         List<LoggedSegment> logged = new ArrayList<>(segments.size());
         for (Prepare.PendingSegment segment : segments) {
             int sizeBytes = segment.bytes().remaining();
@@ -72,8 +79,22 @@ final class LogFormat {
                     StoredSegment.ofContents(logFile.file(), contents.position(), SegmentSource.of(segment.bytes()))));
             contents.put(segment.bytes().duplicate());
         }
-        contents.putInt(startOffset, computeRecordChecksum(contents, startOffset, contents.position() - startOffset));
+        encodeRecordHeader(
+                contents.slice(fingerprintOffset, RECORD_HEADER_BYTES), logFile.salt(), combineFingerprints(logged));
+        encodeRecordHeader(
+                contents.slice(startOffset, contents.position() - startOffset), logFile.salt(), transactionId.value());
         return logged;
+    }
+
+    private static void encodeRecordHeader(ByteBuffer record, long salt, long transactionId) {
+        record.putInt(0).putLong(salt).putInt(record.limit()).putLong(transactionId);
+        record.putInt(0, computeRecordChecksum(record, 0, record.limit()));
+    }
+
+    private static long combineFingerprints(List<LoggedSegment> segments) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        segments.forEach(segment -> hash.putLong(segment.stored().getFingerprint()));
+        return FINGERPRINT_PREFIX | (hash.getAsLong() >>> Byte.SIZE);
     }
 
     /// Returns the segments of the valid records from `startOffset`. It blocks.
@@ -82,6 +103,7 @@ final class LogFormat {
         OptionalLong salt = decodeSalt(file, contents);
         List<LoggedSegment> segments = new ArrayList<>();
         int recordOffset = startOffset;
+        long previousId = 0;
         while (salt.isPresent() && recordOffset <= contents.limit() - RECORD_HEADER_BYTES) {
             int checksum = contents.position(recordOffset).getInt();
             long recordSalt = contents.getLong();
@@ -94,9 +116,15 @@ final class LogFormat {
             }
             recordOffset += lengthBytes;
             var transactionId = new TransactionId(contents.getLong());
+            List<LoggedSegment> decoded = new ArrayList<>();
             while (contents.position() < recordOffset) {
-                segments.add(decodeSegment(file, transactionId, contents));
+                decoded.add(decodeSegment(file, transactionId, contents));
             }
+            if (previousId >= FINGERPRINT_PREFIX && previousId != combineFingerprints(decoded)) {
+                break;
+            }
+            previousId = transactionId.value();
+            segments.addAll(decoded);
         }
         return segments;
     }
