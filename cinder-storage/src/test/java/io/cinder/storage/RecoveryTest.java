@@ -170,4 +170,25 @@ class RecoveryTest {
         node.getDisk().setErrorProbability(0.1);
         assertThat(simulation.await(service).isReady()).isTrue();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "identity"})
+    void startsWithOneUnreadableMetadataCopyButNotWithTwo(String path) {
+        cluster.runLoads(3, 100, ALL_NODES);
+        cluster.waitUntilSettled();
+        IntStream.of(ALL_NODES).forEach(nodeIndex -> cluster.getNode(nodeIndex).kill());
+        SimulatedProcess node = cluster.getNode(0);
+        node.getDisk().setUnreadable(path, true);
+        node.getDisk().setUnreadable(path + ".mirror", true);
+
+        CompletableFuture<StorageService> service = cluster.startService(node, node.getName());
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(service).isNotDone();
+        node.getDisk().setUnreadable(path, false);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(service).isCompleted();
+        cluster.restartNode(0);
+        cluster.assertReadsAreExact(0);
+    }
 }

@@ -49,10 +49,20 @@ public final class MirroredFile<T> {
     /// Returns the newest intact record, after making both copies durable and equal to it.
     public Optional<T> recoverRecord() throws IOException {
         List<Copy> copies = new ArrayList<>();
+        IOException readFailure = null;
         for (String path : paths) {
-            readCopy(path).ifPresent(copies::add);
+            try {
+                readCopy(path).ifPresent(copies::add);
+            } catch (IOException failure) {
+                LOG.warn("Cannot read path={}: {}", path, failure.toString());
+                readFailure = failure;
+            }
         }
         if (copies.isEmpty()) {
+            // The unreadable copy may be intact, so the record must not count as lost.
+            if (readFailure != null) {
+                throw readFailure;
+            }
             return Optional.empty();
         }
         disk.syncDirectory("");
