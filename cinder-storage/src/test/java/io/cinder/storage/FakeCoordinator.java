@@ -74,6 +74,7 @@ final class FakeCoordinator {
     private final Map<NodeId, Sizes> sizes = new HashMap<>();
     private final Map<NodeId, Report> reports = new TreeMap<>();
     private final Set<TransactionId> openTransactions = new HashSet<>();
+    private final Set<TransactionId> abortedTransactions = new HashSet<>();
     private ClusterIdentity cluster = new ClusterIdentity(new UUID(0, 1), 0);
     private Map<TabletId, Long> sharedVersions = Map.of();
     private Map<TableId, Long> minCheckpointPositions = Map.of();
@@ -124,6 +125,12 @@ final class FakeCoordinator {
         var transactionId = new TransactionId(++transactionCount);
         openTransactions.add(transactionId);
         return transactionId;
+    }
+
+    /// Aborts a transaction, and keeps the record of that.
+    void recordAbort(TransactionId transactionId) {
+        abortTransaction(transactionId);
+        abortedTransactions.add(transactionId);
     }
 
     void abortTransaction(TransactionId transactionId) {
@@ -297,7 +304,11 @@ final class FakeCoordinator {
     private ResolvePendingParts.Response resolveParts(ResolvePendingParts request) {
         return new ResolvePendingParts.Response(request.parts().stream()
                 .filter(part -> !openTransactions.contains(part.transactionId()))
-                .map(part -> new ResolvePendingParts.ClosedPart(part, tabletVersions.getOrDefault(part.tabletId(), 0L)))
+                .map(part -> new ResolvePendingParts.ClosedPart(
+                        part,
+                        abortedTransactions.contains(part.transactionId())
+                                ? 0
+                                : tabletVersions.getOrDefault(part.tabletId(), 0L)))
                 .toList());
     }
 

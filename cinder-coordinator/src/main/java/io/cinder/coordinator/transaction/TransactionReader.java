@@ -7,6 +7,7 @@ import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.publish.ResolvePendingParts;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.GetLabelState;
@@ -115,8 +116,16 @@ public final class TransactionReader {
                 .map(part -> new ResolvePendingParts.ClosedPart(
                         part,
                         tablets.findTablet(part.tabletId())
+                                .filter(_ -> !isRecordedAsAborted(part.transactionId()))
                                 .map(TabletState::getVersion)
                                 .orElse(0L)))
                 .toList());
+    }
+
+    /// A transaction whose record has expired may have committed.
+    private boolean isRecordedAsAborted(TransactionId transactionId) {
+        return history.findRecord(transactionId)
+                .filter(record -> record.status() instanceof TransactionRecord.Aborted)
+                .isPresent();
     }
 }

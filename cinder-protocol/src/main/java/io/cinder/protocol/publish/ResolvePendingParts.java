@@ -12,6 +12,6 @@ public record ResolvePendingParts(List<PartId> parts) implements LinearizableRea
 
     /// The part may be deleted if it is still unbound once the replica holds versions 1 to `tabletVersion`.
     ///
-    /// @param tabletVersion 0 if the tablet no longer exists
+    /// @param tabletVersion 0 if the tablet no longer exists, or the transaction is recorded as aborted
     public record ClosedPart(PartId part, long tabletVersion) {}
 }

@@ -105,6 +105,8 @@ final class DiskCheckpointer {
                     onDurable.run();
                     return releaseFiles(unusedFiles);
                 })
+                .exceptionallyCompose(failure -> releaseFiles(selectAbandonedFiles(unusedFiles))
+                        .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
                 .handle((_, failure) -> {
                     failing = failure != null;
                     if (failure != null) {
@@ -157,6 +159,15 @@ final class DiskCheckpointer {
         } else {
             entries.put(tabletId, Checkpoint.ReplicaEntry.of(replica, rowsets));
         }
+    }
+
+    /// Returns the outputs of failed copies and merges. No checkpoint needs them, and the next may need their space.
+    private List<DataFile> selectAbandonedFiles(List<DataFile> unusedFiles) {
+        return unusedFiles.stream()
+                .filter(unused -> unused.getKind() == FileKind.SEGMENTS
+                        && !unused.hasHadLiveSegment()
+                        && !orphanedFiles.wasRetained(unused))
+                .toList();
     }
 
     private CompletableFuture<Void> releaseFiles(List<DataFile> unusedFiles) {

@@ -23,6 +23,7 @@ final class OrphanedFiles {
     private final ReplicaStore replicas;
     private final FileLease lease = new FileLease();
     private long lastFileNumber;
+    private long recoveredLastFileNumber;
     private @Nullable Map<Replica, Long> requiredVersions;
 
     OrphanedFiles(StorageDisk disk, SegmentStore segments, ReplicaStore replicas) {
@@ -32,6 +33,7 @@ final class OrphanedFiles {
     }
 
     void retainFilesThrough(long maxFileNumber) {
+        recoveredLastFileNumber = maxFileNumber;
         for (DataFile file : disk.getFileTable().getFiles()) {
             if (file.getNumber() <= maxFileNumber) {
                 lease.addFile(file);
@@ -49,6 +51,11 @@ final class OrphanedFiles {
     /// Returns the highest number of a retained file, or 0.
     long getLastFileNumber() {
         return lastFileNumber;
+    }
+
+    /// Returns whether the checkpoint with which the node started retains `file`.
+    boolean wasRetained(DataFile file) {
+        return file.getNumber() <= recoveredLastFileNumber;
     }
 
     /// The node must have read its assignments, which tell it what it lacks.

@@ -120,6 +120,11 @@ public final class DataFile {
         return liveBytes == 0 && leaseCount == 0;
     }
 
+    /// Returns whether this process has ever referred to a segment in the file. Only the event loop may call this.
+    public boolean hasHadLiveSegment() {
+        return firstTabletId != null;
+    }
+
     /// Returns whether the live segments should move to another file. Only the event loop may call this.
     public boolean isReclaimable() {
         return purged || kind == FileKind.LOG || liveBytes < MIN_LIVE_FRACTION * getSizeBytes();

@@ -77,6 +77,15 @@ public final class DiskMonitor {
         return space.usableBytes() >= getReserveBytes() / 2;
     }
 
+    /// Throws `DISK_FULL` unless a repair may store `sizeBytes`.
+    public void checkSpaceForRepair(long sizeBytes) {
+        if (space.usableBytes() - sizeBytes < getReserveBytes() / 2) {
+            throw new CinderException(
+                    ErrorCode.DISK_FULL,
+                    "The disk is too full to copy sizeBytes=%d: %s".formatted(sizeBytes, describeSpace()));
+        }
+    }
+
     public String describeSpace() {
         return "disk=%s, usableBytes=%d, reserveBytes=%d, capacityBytes=%d"
                 .formatted(diskName, space.usableBytes(), getReserveBytes(), space.capacityBytes());

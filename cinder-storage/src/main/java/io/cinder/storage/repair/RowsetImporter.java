@@ -74,6 +74,10 @@ final class RowsetImporter {
     private CompletableFuture<Rowset> importRowset(RemoteRowset remote) {
         List<StoredSegment> segments = new ArrayList<>();
         CompletableFuture<?> copied = CompletableFuture.allOf();
+        disk.getMonitor()
+                .checkSpaceForRepair(remote.segments().stream()
+                        .mapToLong(segment -> segment instanceof SegmentLocation location ? location.sizeBytes() : 0)
+                        .sum());
         for (RemoteSegment segment : remote.segments()) {
             if (segment instanceof SegmentLocation location) {
                 var request = new ReadSegmentRange(response.source(), replica.getTabletId(), null, location);

@@ -1,0 +1,54 @@
+package io.cinder.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.testkit.SimulatedDisk;
+import io.cinder.testkit.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FullDiskTest {
+    private final StorageCluster cluster = new StorageCluster(37, StorageCluster.SMALL_CONFIG, 1);
+    private final Simulation simulation = cluster.simulation;
+    private final SimulatedDisk disk = cluster.getNode(0).getDisk();
+
+    @Test
+    void deletesAbortedPartThatLeavesNoSpaceForRepair() {
+        StorageCluster.Load aborted = cluster.beginLoad(cluster.getTabletIds(), 50, 2_000);
+        cluster.prepareLoad(aborted, 0);
+        simulation.runFor(Duration.ofSeconds(20));
+        disk.setCapacityBytes(disk.getUsedBytes() * 101 / 100);
+        cluster.runLoads(1, 10_000, 1, 2);
+
+        cluster.coordinator.recordAbort(aborted.transactionId());
+
+        cluster.waitUntilSettled();
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void startsNoCopyThatDoesNotFit() {
+        disk.setCapacityBytes(200_000);
+
+        cluster.runLoads(1, 100_000, 1, 2);
+
+        assertThat(simulation.tryRunUntil(() -> disk.getUsedBytes() > 100_000, Duration.ofSeconds(10)))
+                .isFalse();
+    }
+
+    @Test
+    void deletesAbandonedCopyWithoutSpaceForCheckpoint() throws IOException {
+        cluster.getNode(0).kill();
+        disk.mount().createFile("data/000000000009.segments").writeFully(0, ByteBuffer.allocate(200_000));
+        disk.setCapacityBytes(disk.getUsedBytes());
+        // The next checkpoint needs another byte for its log index.
+        cluster.runLoads(200, 1, 1, 2);
+
+        cluster.restartNode(0);
+
+        cluster.waitUntilSettled();
+        cluster.assertReadsAreExact(0);
+    }
+}
