@@ -91,11 +91,13 @@ public final class AssignmentReader {
                 .dropWhile(tablet -> tablet.getId().compareTo(request.fromTabletId()) < 0)
                 .iterator();
         int columnCount = 0;
-        while (remaining.hasNext() && assignments.size() + columnCount < pageSize) {
+long definitionBytes = 0;
+        while (remaining.hasNext() && assignments.size() + columnCount < pageSize && definitionBytes < EventPage.TARGET_DEFINITION_BYTES) {
             TabletState tablet = remaining.next();
             TableDescriptor table = tablet.getTableDescriptor();
             if (tables.put(table.id(), table) == null) {
                 columnCount += table.getSchema().columns().size();
+definitionBytes += table.definition().computeSizeBytes();
             }
             assignments.add(tablet.createAssignment(request.nodeId()));
             versions.findLastVersionOfEpoch(tablet, request.dataEpoch())

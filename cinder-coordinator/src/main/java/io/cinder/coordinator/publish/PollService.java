@@ -98,18 +98,17 @@ public final class PollService {
         if (items.isEmpty() || request.epoch() != getFeed().getEpoch()) {
             return new PollPublishes.Truncated();
         }
-        var events = new ArrayList<PublishEvent>();
-        int tabletCount = 0;
+        var page = new EventPage();
         long lastEventIndex = request.afterIndex();
         for (PublishFeed.Item item : items.get()) {
-            if (tabletCount >= pageSize && item.stamp().logIndex() > lastEventIndex) {
-                return new PollPublishes.Events(lastEventIndex, events);
+            if (page.isFull(pageSize) && item.stamp().logIndex() > lastEventIndex) {
+                return page.createResponse(lastEventIndex);
             }
-            events.add(item.event());
-            tabletCount += PublishFeed.countTablets(item.event());
+            page.addEvent(item.event());
+if (page.isOversized()) { return new PollPublishes.Truncated(); }
             lastEventIndex = item.stamp().logIndex();
         }
         // A follower can be behind the node's cursor, which must not move backwards.
-        return new PollPublishes.Events(Math.max(request.afterIndex(), getFeed().getLastIndex()), events);
+        return page.createResponse(Math.max(request.afterIndex(), getFeed().getLastIndex()));
     }
 }

@@ -1,5 +1,8 @@
 package io.cinder.coordinator.publish;
 
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+import io.cinder.protocol.metadata.TableDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -32,7 +35,9 @@ public final class PublishFeed {
     record Item(EntryStamp stamp, PublishEvent event) {}
 
     /// What the feeds of `nodeIds` share.
-    private record Entry(EntryStamp stamp, int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int sizeBytes) {}
+    ///
+    /// @param table the definition that the event retains, if any
+    private record Entry(EntryStamp stamp, int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int sizeBytes, @Nullable TableDescriptor table) {}
 
     private static final class NodeFeed {
         private final Deque<Entry> entries = new ArrayDeque<>();
@@ -45,7 +50,8 @@ public final class PublishFeed {
     private final Map<Integer, NodeFeed> nodeFeeds = new HashMap<>();
     private final Queue<Entry> evictionQueue = new ArrayDeque<>();
     private final Set<NodeId> nodeIdsWithNewEvents = new LinkedHashSet<>();
-    private long totalBytes;
+    private final IdentityHashMap<TableDescriptor, Integer> tableReferenceCounts = new IdentityHashMap<>();
+private long totalBytes;
 
     public PublishFeed(StateStore store, int capacityBytes) {
         this.store = store;
@@ -55,7 +61,7 @@ public final class PublishFeed {
 
     /// Adds an effect of the entry that is being applied.
     public void addEvent(NodeId nodeId, PublishEvent event) {
-        addEntry(new int[] {nodeId.value()}, _ -> event, countTablets(event) * RECORD_BYTES);
+        addEntry(new int[] {nodeId.value()}, _ -> event, countTablets(event) * RECORD_BYTES, getTable(event));
     }
 
     static int countTablets(PublishEvent event) {
@@ -69,9 +75,18 @@ public final class PublishFeed {
         };
     }
 
+    static @Nullable TableDescriptor getTable(PublishEvent event) {
+ return switch (event) {
+  case PublishEvent.ReplicasAssigned assigned -> assigned.table();
+  case PublishEvent.TableAltered altered -> altered.table();
+  case PublishEvent.TransactionCommitted _ -> null;
+  case PublishEvent.ReplicasRemoved _ -> null;
+ };
+}
+
     /// Adds an event for each holder of `commit`.
     void addCommit(PackedCommit commit) {
-        addEntry(commit.getNodeIds(), commit::createEvent, commit.getSizeBytes());
+        addEntry(commit.getNodeIds(), commit::createEvent, commit.getSizeBytes(), null);
     }
 
     /// Returns the node's events after `afterIndex` in order, or nothing if some of them may have been evicted.
@@ -127,18 +142,32 @@ public final class PublishFeed {
                 feed.evictedThroughIndex = oldest.stamp().logIndex();
             }
             totalBytes -= oldest.sizeBytes();
+changeReferenceCount(oldest.table(), -1);
         }
     }
 
-    private void addEntry(int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int contentBytes) {
+    private void addEntry(int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int contentBytes, @Nullable TableDescriptor table) {
         // Each node takes an ID and a reference.
         int sizeBytes = RECORD_BYTES + contentBytes + 2 * Integer.BYTES * nodeIds.length;
-        var entry = new Entry(store.getStamp(), nodeIds, createEvent, sizeBytes);
+        var entry = new Entry(store.getStamp(), nodeIds, createEvent, sizeBytes, table);
         for (int nodeId : nodeIds) {
             nodeFeeds.computeIfAbsent(nodeId, _ -> new NodeFeed()).entries.add(entry);
             nodeIdsWithNewEvents.add(new NodeId(nodeId));
         }
         evictionQueue.add(entry);
         totalBytes += sizeBytes;
+changeReferenceCount(table, 1);
     }
+
+    /// Events share their definitions, so each counts once.
+private void changeReferenceCount(@Nullable TableDescriptor table, int change) {
+ if (table == null) { return; }
+ int count = tableReferenceCounts.merge(table, change, Integer::sum);
+ if (count == 0) {
+  tableReferenceCounts.remove(table);
+  totalBytes -= table.definition().computeSizeBytes();
+ } else if (count == change) {
+  totalBytes += table.definition().computeSizeBytes();
+ }
+}
 }

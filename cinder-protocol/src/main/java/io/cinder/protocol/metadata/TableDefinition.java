@@ -1,5 +1,7 @@
 package io.cinder.protocol.metadata;
 
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -16,6 +18,8 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     public static final String TIME_ZONE_PROPERTY = "time_zone";
     public static final String SHARED_TABLETS_PROPERTY = "shared_tablets";
     public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
+
+private static final long ITEM_OVERHEAD_BYTES = 20;
     public static final String UNLABELLED_LOADS_PROPERTY = "allow_unlabelled_loads";
 
     public TableDefinition withBucketCount(int count) {
@@ -37,6 +41,23 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
         boolean isShared = Boolean.parseBoolean(properties.getOrDefault(SHARED_TABLETS_PROPERTY, "true"));
         return new TableDefinition(name, schema.withSharedTablets(isShared), replicaCount, properties);
     }
+
+    /// Returns the size that limits and page sizes count, which is about that of the encoded definition.
+    /// Log entries depend on it, so a change needs a feature level.
+public long computeSizeBytes() {
+ return computeItemBytes(name, null)
+  + schema.columns().stream().mapToLong(column -> computeItemBytes(column.name(), column.defaultValue())).sum()
+  + computePropertyBytes(properties);
+}
+
+public static long computePropertyBytes(Map<String, String> properties) {
+ return properties.entrySet().stream().mapToLong(entry -> computeItemBytes(entry.getKey(), entry.getValue())).sum();
+}
+
+    /// Returns the size of one column with its default, or of one property.
+public static long computeItemBytes(String name, @Nullable String value) {
+ return ITEM_OVERHEAD_BYTES + name.getBytes(StandardCharsets.UTF_8).length + (value == null ? 0 : value.getBytes(StandardCharsets.UTF_8).length);
+}
 
     /// Returns the zone to which input values with a UTC offset are converted.
     public ZoneId getTimeZone() {
