@@ -12,9 +12,11 @@ import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
+import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -48,6 +50,10 @@ public final class BackupJobs {
     /// Years of nightly backups.
     private static final int MAX_ENDED_JOB_COUNT = 2_000;
 
+    private static final SizeLimit REPOSITORY_BYTES =
+            new SizeLimit("The size in bytes of all repository definitions", 4 << 20, "drop a repository");
+    private static final RecordCodec<Repository> REPOSITORY_CODEC = RecordCodec.of(Repository.class);
+
     @TypeId(880)
     record RecordBackupTask(long jobId, int taskIndex, FilesCopied result) implements Command<Empty> {}
 
@@ -77,6 +83,12 @@ public final class BackupJobs {
         storedResults.forEachValue(task -> getJob(task.jobId()).setResult(task.taskIndex(), task.result()));
         storedStatuses.forEachValue(status -> endedJobs.put(status.id(), status));
         handlers.addDdlCommand(CreateRepository.class, command -> createRepository(command.repository()));
+        handlers.addPrecondition(
+                CreateRepository.class,
+                command -> REPOSITORY_BYTES.checkValue(
+                        Stream.concat(repositories.values().stream(), Stream.of(command.repository()))
+                                .mapToLong(repository -> REPOSITORY_CODEC.encode(repository).length)
+                                .sum()));
         handlers.addDdlCommand(DropRepository.class, command -> dropRepository(command.name()));
         handlers.addRead(ListRepositories.class, _ -> listRepositories());
         handlers.addRead(ListBackupJobs.class, _ -> listJobs());

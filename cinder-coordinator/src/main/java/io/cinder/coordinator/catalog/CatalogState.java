@@ -11,11 +11,13 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.schema.TableComments;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transport.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogState {
     /// No database has this ID.
     public static final DatabaseId STAGING_DATABASE_ID = new DatabaseId(0);
+
+    /// Leaves room for the views and partitions of the same response.
+    private static final int MAX_SENT_DEFINITION_BYTES = Transport.MAX_FRAME_BYTES - (16 << 20);
 
     private final StateStore store;
     private final StoredMap<DatabaseDescriptor> storedDatabases;
@@ -79,6 +84,41 @@ public final class CatalogState {
                             .toList());
         }
         return cachedCatalog;
+    }
+
+    /// Like [#getCatalog], but omits the comments of a catalog that release 0.2.0 let outgrow a frame. Nodes
+    /// could otherwise run no statement, not even the `DROP` that shrinks it.
+    public Catalog getCatalogForNodes() {
+        Catalog complete = getCatalog();
+        if (sumDefinitionBytes() <= MAX_SENT_DEFINITION_BYTES) {
+            return complete;
+        }
+        return new Catalog(
+                complete.version(),
+                complete.databases(),
+                complete.tables().stream().map(CatalogState::removeComments).toList(),
+                complete.featureLevel(),
+                complete.views());
+    }
+
+    private static TableDescriptor removeComments(TableDescriptor table) {
+        TableDefinition definition = table.definition();
+        Map<String, String> properties = new TreeMap<>(definition.properties());
+        properties.keySet().removeIf(TableComments::isCommentKey);
+        return new TableDescriptor(
+                table.id(),
+                table.databaseId(),
+                new TableDefinition(definition.name(), definition.schema(), definition.replicaCount(), properties));
+    }
+
+    public long sumDefinitionBytes() {
+        return streamTables().mapToLong(TableState::getDefinitionBytes).sum();
+    }
+
+    public long sumDefinitionBytesIncludingDropped() {
+        return tables.values().stream()
+                .mapToLong(TableState::getDefinitionBytes)
+                .sum();
     }
 
     public StoredViews getViews() {

@@ -48,7 +48,7 @@ public final class ClusterSnapshotReader {
         Catalog current = catalog.getCatalog();
         return new ReadSnapshot.Response(
                 store.getLogIndex(),
-                current.version() == request.knownCatalogVersion() ? null : current,
+                current.version() == request.knownCatalogVersion() ? null : catalog.getCatalogForNodes(),
                 nodes.getVersion(),
                 getNodesChangedAfter(request.knownNodesVersion()),
                 deltas,

@@ -135,6 +135,9 @@ public final class TableState {
     /// Derived from the entries of the [RecycleBin].
     private boolean recycled;
 
+    /// 0 until it is first needed.
+    private long definitionBytes;
+
     TableState(Stored stored) {
         this.stored = stored;
     }
@@ -150,6 +153,13 @@ public final class TableState {
     /// Returns whether a restore is filling the table, which is in no database and so has no name yet.
     public boolean isStaged() {
         return getDescriptor().databaseId().equals(CatalogState.STAGING_DATABASE_ID);
+    }
+
+    public long getDefinitionBytes() {
+        if (definitionBytes == 0) {
+            definitionBytes = getDescriptor().definition().computeSizeBytes();
+        }
+        return definitionBytes;
     }
 
     public long getLayoutVersion() {
@@ -221,6 +231,9 @@ public final class TableState {
     }
 
     void setStored(Stored stored) {
+        if (!stored.descriptor().equals(getDescriptor())) {
+            definitionBytes = 0;
+        }
         this.stored = stored;
     }
 

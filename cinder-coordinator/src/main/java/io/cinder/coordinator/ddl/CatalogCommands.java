@@ -62,6 +62,7 @@ public final class CatalogCommands {
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
+        new DefinitionLimits(catalog).registerPreconditions(handlers);
         handlers.addDdlCommand(CreateDatabase.class, this::createDatabase);
         handlers.addDdlCommand(DropDatabase.class, this::dropDatabase);
         handlers.addDdlCommand(CreateTable.class, this::createTable);

@@ -36,7 +36,7 @@ public final class FileLoadCommands {
     private static final int MAX_RUNNING_JOB_COUNT = 32;
 
     /// 25 TB in splits of the default size.
-    private static final int MAX_SPLIT_COUNT = 200_000;
+    static final int MAX_SPLIT_COUNT = 200_000;
 
     /// Stops a load whose partition column holds wrong values; ten years of days fit.
     private static final int MAX_NEW_PARTITION_COUNT = 4_000;
@@ -87,6 +87,7 @@ public final class FileLoadCommands {
 
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(SubmitFileLoad.class, this::submitJob);
+        handlers.addPrecondition(SubmitFileLoad.class, new FileLoadSizeCheck(catalog, jobs)::checkSubmission);
         handlers.addInternalCommand(
                 RecordSplit.class,
                 command -> jobs.findJob(command.jobId())

@@ -2,6 +2,7 @@ package io.cinder.coordinator.machine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import io.cinder.protocol.rpc.Empty;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -17,7 +18,18 @@ final class DdlOutcomes {
     /// A copy is at most a request timeout late, and far fewer DDL statements than this run in that time.
     private static final int MAX_OUTCOME_COUNT = 50_000;
 
-    private record Outcome(long sequenceNumber, UUID requestId, CommandOutcome.@Nullable Refused refusal) {}
+    /// A message may quote an argument of any length.
+    private static final int MAX_MESSAGE_LENGTH = 500;
+
+    private record Outcome(long sequenceNumber, UUID requestId, CommandOutcome.@Nullable Refused refusal) {
+        // This also shortens the messages that release 0.2.0 stored, as they are loaded.
+        Outcome {
+            if (refusal != null) {
+                refusal = new CommandOutcome.Refused(
+                        refusal.code(), Ascii.truncate(refusal.message(), MAX_MESSAGE_LENGTH, "..."));
+            }
+        }
+    }
 
     private final StoredMap<Outcome> storedOutcomes;
     private final StoredCounter sequenceNumbers;

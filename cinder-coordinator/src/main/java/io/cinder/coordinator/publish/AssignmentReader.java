@@ -91,13 +91,15 @@ public final class AssignmentReader {
                 .dropWhile(tablet -> tablet.getId().compareTo(request.fromTabletId()) < 0)
                 .iterator();
         int columnCount = 0;
-long definitionBytes = 0;
-        while (remaining.hasNext() && assignments.size() + columnCount < pageSize && definitionBytes < EventPage.TARGET_DEFINITION_BYTES) {
+        long definitionBytes = 0;
+        while (remaining.hasNext()
+                && assignments.size() + columnCount < pageSize
+                && definitionBytes < EventPage.TARGET_DEFINITION_BYTES) {
             TabletState tablet = remaining.next();
             TableDescriptor table = tablet.getTableDescriptor();
             if (tables.put(table.id(), table) == null) {
                 columnCount += table.getSchema().columns().size();
-definitionBytes += table.definition().computeSizeBytes();
+                definitionBytes += table.definition().computeSizeBytes();
             }
             assignments.add(tablet.createAssignment(request.nodeId()));
             versions.findLastVersionOfEpoch(tablet, request.dataEpoch())

@@ -9,9 +9,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.publish.PollPublishes;
-import io.cinder.protocol.publish.PublishEvent;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +103,9 @@ public final class PollService {
                 return page.createResponse(lastEventIndex);
             }
             page.addEvent(item.event());
-if (page.isOversized()) { return new PollPublishes.Truncated(); }
+            if (page.isOversized()) {
+                return new PollPublishes.Truncated();
+            }
             lastEventIndex = item.stamp().logIndex();
         }
         // A follower can be behind the node's cursor, which must not move backwards.

@@ -1,19 +1,18 @@
 package io.cinder.coordinator.publish;
 
-import java.util.IdentityHashMap;
-import org.jspecify.annotations.Nullable;
-import io.cinder.protocol.metadata.TableDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.core.id.NodeId;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PublishEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// The recent events of each node, which every coordinator derives from the log. Confined to the event loop.
 ///
@@ -37,7 +37,12 @@ public final class PublishFeed {
     /// What the feeds of `nodeIds` share.
     ///
     /// @param table the definition that the event retains, if any
-    private record Entry(EntryStamp stamp, int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int sizeBytes, @Nullable TableDescriptor table) {}
+    private record Entry(
+            EntryStamp stamp,
+            int[] nodeIds,
+            Function<NodeId, PublishEvent> createEvent,
+            int sizeBytes,
+            @Nullable TableDescriptor table) {}
 
     private static final class NodeFeed {
         private final Deque<Entry> entries = new ArrayDeque<>();
@@ -51,7 +56,7 @@ public final class PublishFeed {
     private final Queue<Entry> evictionQueue = new ArrayDeque<>();
     private final Set<NodeId> nodeIdsWithNewEvents = new LinkedHashSet<>();
     private final IdentityHashMap<TableDescriptor, Integer> tableReferenceCounts = new IdentityHashMap<>();
-private long totalBytes;
+    private long totalBytes;
 
     public PublishFeed(StateStore store, int capacityBytes) {
         this.store = store;
@@ -76,13 +81,13 @@ private long totalBytes;
     }
 
     static @Nullable TableDescriptor getTable(PublishEvent event) {
- return switch (event) {
-  case PublishEvent.ReplicasAssigned assigned -> assigned.table();
-  case PublishEvent.TableAltered altered -> altered.table();
-  case PublishEvent.TransactionCommitted _ -> null;
-  case PublishEvent.ReplicasRemoved _ -> null;
- };
-}
+        return switch (event) {
+            case PublishEvent.ReplicasAssigned assigned -> assigned.table();
+            case PublishEvent.TableAltered altered -> altered.table();
+            case PublishEvent.TransactionCommitted _ -> null;
+            case PublishEvent.ReplicasRemoved _ -> null;
+        };
+    }
 
     /// Adds an event for each holder of `commit`.
     void addCommit(PackedCommit commit) {
@@ -142,11 +147,15 @@ private long totalBytes;
                 feed.evictedThroughIndex = oldest.stamp().logIndex();
             }
             totalBytes -= oldest.sizeBytes();
-changeReferenceCount(oldest.table(), -1);
+            changeReferenceCount(oldest.table(), -1);
         }
     }
 
-    private void addEntry(int[] nodeIds, Function<NodeId, PublishEvent> createEvent, int contentBytes, @Nullable TableDescriptor table) {
+    private void addEntry(
+            int[] nodeIds,
+            Function<NodeId, PublishEvent> createEvent,
+            int contentBytes,
+            @Nullable TableDescriptor table) {
         // Each node takes an ID and a reference.
         int sizeBytes = RECORD_BYTES + contentBytes + 2 * Integer.BYTES * nodeIds.length;
         var entry = new Entry(store.getStamp(), nodeIds, createEvent, sizeBytes, table);
@@ -156,18 +165,20 @@ changeReferenceCount(oldest.table(), -1);
         }
         evictionQueue.add(entry);
         totalBytes += sizeBytes;
-changeReferenceCount(table, 1);
+        changeReferenceCount(table, 1);
     }
 
     /// Events share their definitions, so each counts once.
-private void changeReferenceCount(@Nullable TableDescriptor table, int change) {
- if (table == null) { return; }
- int count = tableReferenceCounts.merge(table, change, Integer::sum);
- if (count == 0) {
-  tableReferenceCounts.remove(table);
-  totalBytes -= table.definition().computeSizeBytes();
- } else if (count == change) {
-  totalBytes += table.definition().computeSizeBytes();
- }
-}
+    private void changeReferenceCount(@Nullable TableDescriptor table, int change) {
+        if (table == null) {
+            return;
+        }
+        int count = tableReferenceCounts.merge(table, change, Integer::sum);
+        if (count == 0) {
+            tableReferenceCounts.remove(table);
+            totalBytes -= table.definition().computeSizeBytes();
+        } else if (count == change) {
+            totalBytes += table.definition().computeSizeBytes();
+        }
+    }
 }

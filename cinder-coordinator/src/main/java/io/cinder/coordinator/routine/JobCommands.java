@@ -2,12 +2,14 @@ package io.cinder.coordinator.routine;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
+import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.routine.AddTopicPartitions;
 import io.cinder.protocol.routine.AlterRoutineLoad;
 import io.cinder.protocol.routine.CreateRoutineLoad;
@@ -16,6 +18,7 @@ import io.cinder.protocol.routine.OffsetRequest;
 import io.cinder.protocol.routine.ReportJobError;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.RoutineLoadJob.State;
+import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.SetRoutineLoadState;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.rpc.Empty;
@@ -27,6 +30,15 @@ import java.util.TreeMap;
 
 /// The commands that create and change routine loads. Confined to the event loop.
 final class JobCommands {
+    private static final SizeLimit PROPERTY_BYTES =
+            new SizeLimit("The size in bytes of the routine load's properties", 256 << 10, "shorten them");
+    private static final SizeLimit OFFSET_GROUP_LENGTH =
+            new SizeLimit("The length of offset_group", 256, "choose a shorter name");
+    private static final SizeLimit OFFSET_COUNT = new SizeLimit(
+            "The count of stored partition offsets",
+            500_000,
+            "reuse an offset_group, or drop tables that have unused ones");
+
     private final StateStore store;
     private final CatalogState catalog;
     private final RoutineLoadJobs jobs;
@@ -49,10 +61,35 @@ final class JobCommands {
     void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(CreateRoutineLoad.class, this::createJob);
         handlers.addDdlCommand(AlterRoutineLoad.class, this::alterJob);
+        handlers.addPrecondition(CreateRoutineLoad.class, this::checkNewJobSize);
+        handlers.addPrecondition(AlterRoutineLoad.class, this::checkAlteredJobSize);
         handlers.addDdlCommand(SetRoutineLoadState.class, this::setState);
         handlers.addCommand(ReportJobError.class, this::pauseAfterError);
         handlers.addCommand(AddTopicPartitions.class, this::addPartitions);
         authorizer.addRevocationListener(this::pauseUnauthorizedJobs);
+    }
+
+    private void checkNewJobSize(CreateRoutineLoad command) {
+        RoutineLoadSpec spec = command.spec();
+        PROPERTY_BYTES.checkValue(computePropertyBytes(spec));
+        if (!offsets.hasOffsets(OffsetStore.Key.of(command.tableId(), spec))) {
+            OFFSET_GROUP_LENGTH.checkValue(spec.offsetGroup().length());
+            OFFSET_COUNT.checkGrowth(
+                    offsets.countOffsets(),
+                    spec.listPartitions(command.start().partitionCount()).size());
+        }
+    }
+
+    private void checkAlteredJobSize(AlterRoutineLoad command) {
+        long currentBytes = jobs.findJobInEpoch(command.epoch())
+                .map(job -> computePropertyBytes(job.spec()))
+                .orElse(0L);
+        PROPERTY_BYTES.checkGrowth(currentBytes, computePropertyBytes(command.spec()) - currentBytes);
+    }
+
+    private static long computePropertyBytes(RoutineLoadSpec spec) {
+        return TableDefinition.computePropertyBytes(spec.properties())
+                + TableDefinition.computePropertyBytes(spec.sourceProperties());
     }
 
     private void pauseUnauthorizedJobs() {

@@ -55,6 +55,7 @@ final class OffsetStore {
     private record Entry(
             Key key, TopicOffsets offsets, @Nullable Scope scope) {}
 
+    private static final int MIN_COUNTED_OFFSETS = 10;
     private static final String OVERRIDE_ADVICE = "add \"force\" = \"true\" to accept that";
 
     private final StateStore store;
@@ -94,6 +95,18 @@ final class OffsetStore {
                 new Key(tableId, source.topic(), source.offsetGroup()),
                 source.offsets(),
                 source.coversAllPartitions() ? Scope.ALL_PARTITIONS : Scope.LISTED_PARTITIONS));
+    }
+
+    boolean hasOffsets(Key key) {
+        return entriesByKey.containsKey(key);
+    }
+
+    /// Counts at least `MIN_COUNTED_OFFSETS` for each key, which takes as much heap as those.
+    long countOffsets() {
+        return entriesByKey.values().stream()
+                .mapToLong(entry -> Math.max(
+                        MIN_COUNTED_OFFSETS, entry.offsets().positions().size()))
+                .sum();
     }
 
     Stream<TableId> streamTableIds() {

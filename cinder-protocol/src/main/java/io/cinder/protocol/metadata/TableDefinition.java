@@ -1,15 +1,15 @@
 package io.cinder.protocol.metadata;
 
-import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.TableSchema;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// What `CREATE TABLE` states.
 ///
@@ -19,7 +19,7 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     public static final String SHARED_TABLETS_PROPERTY = "shared_tablets";
     public static final String LABEL_RETENTION_PROPERTY = "label_keep_max_second";
 
-private static final long ITEM_OVERHEAD_BYTES = 20;
+    private static final long ITEM_OVERHEAD_BYTES = 20;
     public static final String UNLABELLED_LOADS_PROPERTY = "allow_unlabelled_loads";
 
     public TableDefinition withBucketCount(int count) {
@@ -44,20 +44,26 @@ private static final long ITEM_OVERHEAD_BYTES = 20;
 
     /// Returns the size that limits and page sizes count, which is about that of the encoded definition.
     /// Log entries depend on it, so a change needs a feature level.
-public long computeSizeBytes() {
- return computeItemBytes(name, null)
-  + schema.columns().stream().mapToLong(column -> computeItemBytes(column.name(), column.defaultValue())).sum()
-  + computePropertyBytes(properties);
-}
+    public long computeSizeBytes() {
+        return computeItemBytes(name, null)
+                + schema.columns().stream()
+                        .mapToLong(column -> computeItemBytes(column.name(), column.defaultValue()))
+                        .sum()
+                + computePropertyBytes(properties);
+    }
 
-public static long computePropertyBytes(Map<String, String> properties) {
- return properties.entrySet().stream().mapToLong(entry -> computeItemBytes(entry.getKey(), entry.getValue())).sum();
-}
+    public static long computePropertyBytes(Map<String, String> properties) {
+        return properties.entrySet().stream()
+                .mapToLong(entry -> computeItemBytes(entry.getKey(), entry.getValue()))
+                .sum();
+    }
 
     /// Returns the size of one column with its default, or of one property.
-public static long computeItemBytes(String name, @Nullable String value) {
- return ITEM_OVERHEAD_BYTES + name.getBytes(StandardCharsets.UTF_8).length + (value == null ? 0 : value.getBytes(StandardCharsets.UTF_8).length);
-}
+    public static long computeItemBytes(String name, @Nullable String value) {
+        return ITEM_OVERHEAD_BYTES
+                + name.getBytes(StandardCharsets.UTF_8).length
+                + (value == null ? 0 : value.getBytes(StandardCharsets.UTF_8).length);
+    }
 
     /// Returns the zone to which input values with a UTC offset are converted.
     public ZoneId getTimeZone() {
