@@ -18,7 +18,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 /// Reads the records just before a job's start, with which a [ResumingConsumer] detects a truncation that happens
 /// before the job has loaded a record. It blocks.
 final class PrecedingRecords {
-    /// Passes the transaction markers, which occupy offsets without being records.
+    /// Passes the transaction markers, which occupy offsets without being records. A search without a result is
+    /// repeated over this many times as many offsets.
     private static final int SEARCHED_OFFSET_COUNT = 16;
 
     private static final int MAX_FETCH_BYTES = 1 << 20;
@@ -39,7 +40,9 @@ final class PrecedingRecords {
                 KafkaSettings.createConsumerSettings(spec.sourceProperties(), MAX_FETCH_BYTES),
                 deserializer,
                 deserializer)) {
-            seekBeforeStart(consumer, pending);
+            Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(pending.keySet());
+ seekBeforeStart(consumer, pending, firstOffsets);
+ Map<TopicPartition, Long> searchedCounts = new HashMap<>();
             while (!pending.isEmpty()) {
                 deserializer.startPoll(MAX_FETCH_BYTES);
                 ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(KafkaSettings.REQUEST_TIMEOUT);
@@ -53,10 +56,16 @@ final class PrecedingRecords {
                             checksums.put(record.partition(), ResumingConsumer.computeChecksum(record));
                         }
                     }
-                    if (next.offset() >= startOffset) {
-                        pending.remove(partition);
-                        consumer.pause(List.of(partition));
-                    }
+                    if (next.offset() < startOffset) { return; }
+ long firstOffset = requireNonNull(firstOffsets.get(partition));
+ long searchedCount = searchedCounts.getOrDefault(partition, (long) SEARCHED_OFFSET_COUNT);
+ if (checksums.containsKey(partition.partition()) || startOffset - searchedCount <= firstOffset) {
+   pending.remove(partition); consumer.pause(List.of(partition));
+ } else {
+   searchedCount *= SEARCHED_OFFSET_COUNT;
+   searchedCounts.put(partition, searchedCount);
+   consumer.seek(partition, Math.max(startOffset - searchedCount, firstOffset));
+ }
                 });
             }
         }
@@ -64,8 +73,7 @@ final class PrecedingRecords {
     }
 
     /// Removes the partitions whose log does not contain the offset before their start.
-    private static void seekBeforeStart(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> startOffsets) {
-        Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(startOffsets.keySet());
+    private static void seekBeforeStart(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> firstOffsets) {
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(startOffsets.keySet());
         startOffsets
                 .entrySet()

@@ -31,8 +31,7 @@ import org.apache.kafka.common.TopicPartition;
 /// blocks, and is confined to one thread.
 ///
 /// Leader epochs reveal a truncation at an election. A broker that restarts with lost or restored files can reuse its
-/// epochs, but not its connections. So after every new connection, each partition first fetches its last loaded record
-/// again and compares the checksum.
+/// epochs, but not its connections. So after every new connection, each partition first passes a [PositionCheck].
 final class ResumingConsumer implements AutoCloseable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -41,7 +40,7 @@ final class ResumingConsumer implements AutoCloseable {
     private final LimitingDeserializer deserializer = new LimitingDeserializer();
     private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private final Metric connectionCount;
-    private final Map<TopicPartition, Position> uncheckedPositions = new HashMap<>();
+    private final Map<TopicPartition, PositionCheck> uncheckedPositions = new HashMap<>();
     private Object checkedConnectionCount;
 
     ResumingConsumer(RoutineLoadSpec spec, TopicOffsets start, int maxFetchBytes, BooleanSupplier mayBeCompacted) {
@@ -84,10 +83,12 @@ final class ResumingConsumer implements AutoCloseable {
         // with an unchanged offset and no leader epoch, which says nothing about their logs.
         Map<Integer, Long> previousOffsets = batch.getEnd().getOffsets();
         records.nextOffsets().forEach((partition, next) -> {
-            if (uncheckedPositions.containsKey(partition)) {
-                if (next.offset() > getLastRecord(partition).offset()) {
-                    checkLastRecord(partition, records.records(partition));
-                    seekToStoredPosition(partition);
+            PositionCheck check = uncheckedPositions.get(partition);
+            if (check != null) {
+                records.records(partition).forEach(check::checkRecord);
+                if (next.offset() >= check.getWindowEnd()) {
+                    check.finishWindow(mayBeCompacted);
+                    continueCheck(partition);
                 }
             } else if (next.offset() > requireNonNull(previousOffsets.get(partition.partition()))) {
                 addRecords(records.records(partition), batch);
@@ -95,7 +96,7 @@ final class ResumingConsumer implements AutoCloseable {
                         partition.partition(), next.offset(), next.leaderEpoch().orElse(Position.NO_LEADER_EPOCH));
             }
         });
-        // A log that ends just before the last loaded record returns neither a record nor an error.
+        // A log that ends just before the stored position returns neither a record nor an error.
         List<TopicPartition> endedPartitions = uncheckedPositions.keySet().stream()
                 .filter(partition -> consumer.currentLag(partition).orElse(Long.MAX_VALUE) <= 0)
                 .toList();
@@ -112,58 +113,47 @@ final class ResumingConsumer implements AutoCloseable {
     private void seekToLastRecords(TopicOffsets offsets) {
         checkedConnectionCount = connectionCount.metricValue();
         offsets.positions()
-                .forEach((partition, stored) -> uncheckedPositions.put(new TopicPartition(topic, partition), stored));
+                .forEach((partition, stored) -> uncheckedPositions.put(new TopicPartition(topic, partition), new PositionCheck(partition, stored)));
         // This discards what earlier connections fetched.
         consumer.unsubscribe();
         consumer.assign(List.copyOf(uncheckedPositions.keySet()));
-        new HashMap<>(uncheckedPositions).forEach((partition, stored) -> {
-            if (stored.lastRecord() == null) {
-                seekToStoredPosition(partition);
-            } else {
-                consumer.seek(partition, stored.lastRecord().offset());
-            }
-        });
+        List.copyOf(uncheckedPositions.keySet()).forEach(this::continueCheck);
     }
 
-    private void checkLastRecord(TopicPartition partition, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        RecordChecksum expected = getLastRecord(partition);
-        boolean intact = records.stream()
-                .filter(record -> record.offset() == expected.offset())
-                .findFirst()
-                .map(record -> expected.equals(computeChecksum(record)))
-                .orElseGet(mayBeCompacted::getAsBoolean);
-        if (!intact) {
-            throw EventLog.createDiscontinuity(
-                    "The log of partition %d was truncated and written again: offset %d no longer has the record that was loaded"
-                            .formatted(partition.partition(), expected.offset()));
+    private void continueCheck(TopicPartition partition) {
+        PositionCheck check = getCheck(partition);
+        if (check.isComplete()) {
+            seekToStoredPosition(partition);
+        } else {
+            consumer.seek(partition, check.getWindowStart());
         }
     }
 
     private void checkDeletedByRetention(TopicPartition partition, long firstOffset) {
-        if (firstOffset <= getLastRecord(partition).offset()) {
+        if (firstOffset <= getCheck(partition).getWindowStart()) {
             throw createTruncation(partition);
         }
-        seekToStoredPosition(partition);
+        getCheck(partition).setFirstOffset(firstOffset);
+        continueCheck(partition);
     }
 
     private void checkLogEnd(TopicPartition partition, long endOffset) {
-        if (endOffset <= getLastRecord(partition).offset()) {
+        if (endOffset < getCheck(partition).getWindowEnd()) {
             throw createTruncation(partition);
         }
     }
 
     private OffsetOutOfRangeException createTruncation(TopicPartition partition) {
-        return new OffsetOutOfRangeException(Map.of(
-                partition, requireNonNull(uncheckedPositions.get(partition)).offset()));
+        return new OffsetOutOfRangeException(Map.of(partition, getCheck(partition).getPosition().offset()));
     }
 
-    private RecordChecksum getLastRecord(TopicPartition partition) {
-        return requireNonNull(requireNonNull(uncheckedPositions.get(partition)).lastRecord());
+    private PositionCheck getCheck(TopicPartition partition) {
+        return requireNonNull(uncheckedPositions.get(partition));
     }
 
     /// Given the leader epoch, the consumer first asks the broker whether the log diverged before the offset.
     private void seekToStoredPosition(TopicPartition partition) {
-        Position stored = requireNonNull(uncheckedPositions.remove(partition));
+        Position stored = requireNonNull(uncheckedPositions.remove(partition)).getPosition();
         Optional<Integer> leaderEpoch =
                 Optional.of(stored.leaderEpoch()).filter(epoch -> epoch != Position.NO_LEADER_EPOCH);
         consumer.seek(partition, new OffsetAndMetadata(stored.offset(), leaderEpoch, ""));

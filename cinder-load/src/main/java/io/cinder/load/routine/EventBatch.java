@@ -38,6 +38,7 @@ public final class EventBatch {
     private long[] eventWords = new long[0];
 
     private int eventCount;
+ private int advancedEventCount;
     private byte[] values = new byte[2 * InputChunk.PADDING_BYTES];
     private int[] valueOffsets = {InputChunk.PADDING_BYTES};
 
@@ -61,15 +62,16 @@ public final class EventBatch {
     }
 
     /// States that the batch has every record of `partition` before `nextOffset`. Compaction and transaction
-    /// markers leave offsets without records, so this can be beyond the last record.
+    /// markers leave offsets without records, so this can be beyond the last record. The records since the previous
+    /// call must belong to `partition`.
     public void advancePartition(int partition, long nextOffset, int leaderEpoch) {
+        long maxTimestampMillis = Long.MIN_VALUE;
+        for (; advancedEventCount < eventCount; advancedEventCount++) {
+            maxTimestampMillis = Math.max(maxTimestampMillis, getEvent(advancedEventCount).timestampMillis());
+        }
         boolean hasLastEvent = eventCount > 0 && getEvent(eventCount - 1).partition() == partition;
-        RecordChecksum lastRecord = hasLastEvent
-                ? computeChecksum(eventCount - 1)
-                : requireNonNull(endPositions.getOrDefault(
-                                partition, start.positions().get(partition)))
-                        .lastRecord();
-        endPositions.put(partition, new TopicOffsets.Position(nextOffset, leaderEpoch, lastRecord));
+        endPositions.put(partition, getEndPosition(partition).advanceTo(nextOffset, leaderEpoch,
+                hasLastEvent ? computeChecksum(eventCount - 1) : null, maxTimestampMillis));
     }
 
     public int getMemoryBytes() {
@@ -120,13 +122,18 @@ public final class EventBatch {
     /// Keeps only the first `eventCount` records.
     void truncateEvents(int eventCount) {
         this.eventCount = eventCount;
-        endPositions.clear();
+        advancedEventCount = eventCount;
+ endPositions.clear();
         for (int index = 0; index < eventCount; index++) {
             Event event = getEvent(index);
             endPositions.put(
                     event.partition(),
-                    new TopicOffsets.Position(event.offset() + 1, event.leaderEpoch(), computeChecksum(index)));
+                    getEndPosition(event.partition()).advanceTo(event.offset() + 1, event.leaderEpoch(), computeChecksum(index), event.timestampMillis()));
         }
+    }
+
+    private TopicOffsets.Position getEndPosition(int partition) {
+        return requireNonNull(endPositions.getOrDefault(partition, start.positions().get(partition)));
     }
 
     private RecordChecksum computeChecksum(int eventIndex) {

@@ -1,5 +1,6 @@
 package io.cinder.protocol.routine;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.Map;
@@ -15,9 +16,22 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
     /// @param leaderEpoch of the record before `offset`, with which a broker detects truncation; or
     ///     [#NO_LEADER_EPOCH]
     /// @param lastRecord the last record before `offset` that was consumed, if there is one
-    public record Position(
-            long offset, int leaderEpoch, @Nullable RecordChecksum lastRecord) {
+    /// @param consumedRange null at a start, and in positions that were stored before feature level 3
+    public record Position(long offset, int leaderEpoch, @Nullable RecordChecksum lastRecord, @Nullable ConsumedRange consumedRange) {
         public static final int NO_LEADER_EPOCH = -1;
+
+        public Position(long offset, int leaderEpoch, @Nullable RecordChecksum lastRecord) {
+            this(offset, leaderEpoch, lastRecord, null);
+        }
+
+        /// Returns the position after the records up to `nextOffset`.
+        ///
+        /// @param newLastRecord null if there were none
+        public Position advanceTo(long nextOffset, int nextLeaderEpoch, @Nullable RecordChecksum newLastRecord, long maxTimestampMillis) {
+            return new Position(nextOffset, nextLeaderEpoch, newLastRecord == null ? lastRecord : newLastRecord,
+                    consumedRange == null ? new ConsumedRange(offset, maxTimestampMillis)
+                    : new ConsumedRange(consumedRange.startOffset(), Math.max(consumedRange.maxTimestampMillis(), maxTimestampMillis)));
+        }
 
         public static Position of(long offset) {
             return new Position(offset, NO_LEADER_EPOCH, null);
@@ -52,5 +66,11 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
         Map<Integer, Position> merged = new TreeMap<>(positions);
         merged.putAll(changes);
         return new TopicOffsets(topicId, merged);
+    }
+
+    /// Returns the positions without the components that a cluster at `featureLevel` cannot store.
+    public TopicOffsets restrictToLevel(int featureLevel) {
+        return featureLevel >= FeatureLevel.LEVEL_3 ? this : new TopicOffsets(topicId,
+                Maps.transformValues(positions, position -> new Position(position.offset(), position.leaderEpoch(), position.lastRecord())));
     }
 }

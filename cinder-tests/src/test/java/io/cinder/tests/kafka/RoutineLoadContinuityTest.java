@@ -118,6 +118,31 @@ class RoutineLoadContinuityTest extends RoutineLoadTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"OFFSET_BEGINNING", "OFFSET_END"})
+    void continuesWhenCreateWithForceIsRepeated(String start) throws Exception {
+        try (var topic = createTopic(1)) {
+            String properties = "'property.kafka_default_offsets' = '%s', 'force' = 'true'".formatted(start);
+            topic.createJob(ONLY_ID, properties);
+            topic.sendValues(0, List.of(1));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1);
+            topic.executeStatement("STOP ROUTINE LOAD FOR job");
+            topic.sendValues(0, List.of(2));
+
+            topic.createJob(ONLY_ID, properties);
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+        }
+    }
+
+    @Test
+    void refusesFutureStartTime() throws Exception {
+        try (var topic = createTopic(1)) {
+            assertThatThrownBy(() -> topic.createJob(ONLY_ID, "'property.kafka_default_offsets' = '2999-01-01 00:00:00'"))
+                    .hasMessageContaining("in the future");
+        }
+    }
+
     @Test
     void keepsFieldsInTheirColumnsWhenTableChanges() throws Exception {
         try (var topic = createTopic(1)) {
