@@ -67,7 +67,8 @@ final class PositionCheck {
             if (!lastRecord.equals(ResumingConsumer.computeChecksum(record))) {
                 throw createMissingRecordError(lastRecord);
             }
-        } else if (lastRecord == null || record.offset() > lastRecord.offset()
+        } else if (lastRecord == null
+                || record.offset() > lastRecord.offset()
                 || (range != null && record.timestamp() > range.maxTimestampMillis())) {
             throw createError(record.offset(), "has a record that was not loaded");
         }
@@ -81,7 +82,8 @@ final class PositionCheck {
         }
         windowEnd = windowStart;
         if (!hasRecord) {
-            windowStart = Math.max(minOffset, position.offset() - WINDOW_GROWTH_FACTOR * (position.offset() - windowStart));
+            windowStart =
+                    Math.max(minOffset, position.offset() - WINDOW_GROWTH_FACTOR * (position.offset() - windowStart));
         }
     }
 
@@ -90,6 +92,7 @@ final class PositionCheck {
     }
 
     private CinderException createError(long offset, String finding) {
-        return EventLog.createDiscontinuity("The log of partition %d was truncated and written again: offset %d %s".formatted(partition, offset, finding));
+        return EventLog.createDiscontinuity("The log of partition %d was truncated and written again: offset %d %s"
+                .formatted(partition, offset, finding));
     }
 }

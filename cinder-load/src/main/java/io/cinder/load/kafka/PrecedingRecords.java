@@ -41,8 +41,8 @@ final class PrecedingRecords {
                 deserializer,
                 deserializer)) {
             Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(pending.keySet());
- seekBeforeStart(consumer, pending, firstOffsets);
- Map<TopicPartition, Long> searchedCounts = new HashMap<>();
+            seekBeforeStart(consumer, pending, firstOffsets);
+            Map<TopicPartition, Long> searchedCounts = new HashMap<>();
             while (!pending.isEmpty()) {
                 deserializer.startPoll(MAX_FETCH_BYTES);
                 ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(KafkaSettings.REQUEST_TIMEOUT);
@@ -56,16 +56,19 @@ final class PrecedingRecords {
                             checksums.put(record.partition(), ResumingConsumer.computeChecksum(record));
                         }
                     }
-                    if (next.offset() < startOffset) { return; }
- long firstOffset = requireNonNull(firstOffsets.get(partition));
- long searchedCount = searchedCounts.getOrDefault(partition, (long) SEARCHED_OFFSET_COUNT);
- if (checksums.containsKey(partition.partition()) || startOffset - searchedCount <= firstOffset) {
-   pending.remove(partition); consumer.pause(List.of(partition));
- } else {
-   searchedCount *= SEARCHED_OFFSET_COUNT;
-   searchedCounts.put(partition, searchedCount);
-   consumer.seek(partition, Math.max(startOffset - searchedCount, firstOffset));
- }
+                    if (next.offset() < startOffset) {
+                        return;
+                    }
+                    long firstOffset = requireNonNull(firstOffsets.get(partition));
+                    long searchedCount = searchedCounts.getOrDefault(partition, (long) SEARCHED_OFFSET_COUNT);
+                    if (checksums.containsKey(partition.partition()) || startOffset - searchedCount <= firstOffset) {
+                        pending.remove(partition);
+                        consumer.pause(List.of(partition));
+                    } else {
+                        searchedCount *= SEARCHED_OFFSET_COUNT;
+                        searchedCounts.put(partition, searchedCount);
+                        consumer.seek(partition, Math.max(startOffset - searchedCount, firstOffset));
+                    }
                 });
             }
         }
@@ -73,7 +76,10 @@ final class PrecedingRecords {
     }
 
     /// Removes the partitions whose log does not contain the offset before their start.
-    private static void seekBeforeStart(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> firstOffsets) {
+    private static void seekBeforeStart(
+            KafkaConsumer<?, ?> consumer,
+            Map<TopicPartition, Long> startOffsets,
+            Map<TopicPartition, Long> firstOffsets) {
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(startOffsets.keySet());
         startOffsets
                 .entrySet()

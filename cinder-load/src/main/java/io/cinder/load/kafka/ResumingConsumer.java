@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MoreCollectors;
 import io.cinder.load.routine.EventBatch;
-import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
@@ -113,7 +112,8 @@ final class ResumingConsumer implements AutoCloseable {
     private void seekToLastRecords(TopicOffsets offsets) {
         checkedConnectionCount = connectionCount.metricValue();
         offsets.positions()
-                .forEach((partition, stored) -> uncheckedPositions.put(new TopicPartition(topic, partition), new PositionCheck(partition, stored)));
+                .forEach((partition, stored) -> uncheckedPositions.put(
+                        new TopicPartition(topic, partition), new PositionCheck(partition, stored)));
         // This discards what earlier connections fetched.
         consumer.unsubscribe();
         consumer.assign(List.copyOf(uncheckedPositions.keySet()));
@@ -144,7 +144,8 @@ final class ResumingConsumer implements AutoCloseable {
     }
 
     private OffsetOutOfRangeException createTruncation(TopicPartition partition) {
-        return new OffsetOutOfRangeException(Map.of(partition, getCheck(partition).getPosition().offset()));
+        return new OffsetOutOfRangeException(
+                Map.of(partition, getCheck(partition).getPosition().offset()));
     }
 
     private PositionCheck getCheck(TopicPartition partition) {

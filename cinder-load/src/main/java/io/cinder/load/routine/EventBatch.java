@@ -38,7 +38,7 @@ public final class EventBatch {
     private long[] eventWords = new long[0];
 
     private int eventCount;
- private int advancedEventCount;
+    private int advancedEventCount;
     private byte[] values = new byte[2 * InputChunk.PADDING_BYTES];
     private int[] valueOffsets = {InputChunk.PADDING_BYTES};
 
@@ -67,11 +67,18 @@ public final class EventBatch {
     public void advancePartition(int partition, long nextOffset, int leaderEpoch) {
         long maxTimestampMillis = Long.MIN_VALUE;
         for (; advancedEventCount < eventCount; advancedEventCount++) {
-            maxTimestampMillis = Math.max(maxTimestampMillis, getEvent(advancedEventCount).timestampMillis());
+            maxTimestampMillis =
+                    Math.max(maxTimestampMillis, getEvent(advancedEventCount).timestampMillis());
         }
         boolean hasLastEvent = eventCount > 0 && getEvent(eventCount - 1).partition() == partition;
-        endPositions.put(partition, getEndPosition(partition).advanceTo(nextOffset, leaderEpoch,
-                hasLastEvent ? computeChecksum(eventCount - 1) : null, maxTimestampMillis));
+        endPositions.put(
+                partition,
+                getEndPosition(partition)
+                        .advanceTo(
+                                nextOffset,
+                                leaderEpoch,
+                                hasLastEvent ? computeChecksum(eventCount - 1) : null,
+                                maxTimestampMillis));
     }
 
     public int getMemoryBytes() {
@@ -123,17 +130,23 @@ public final class EventBatch {
     void truncateEvents(int eventCount) {
         this.eventCount = eventCount;
         advancedEventCount = eventCount;
- endPositions.clear();
+        endPositions.clear();
         for (int index = 0; index < eventCount; index++) {
             Event event = getEvent(index);
             endPositions.put(
                     event.partition(),
-                    getEndPosition(event.partition()).advanceTo(event.offset() + 1, event.leaderEpoch(), computeChecksum(index), event.timestampMillis()));
+                    getEndPosition(event.partition())
+                            .advanceTo(
+                                    event.offset() + 1,
+                                    event.leaderEpoch(),
+                                    computeChecksum(index),
+                                    event.timestampMillis()));
         }
     }
 
     private TopicOffsets.Position getEndPosition(int partition) {
-        return requireNonNull(endPositions.getOrDefault(partition, start.positions().get(partition)));
+        return requireNonNull(
+                endPositions.getOrDefault(partition, start.positions().get(partition)));
     }
 
     private RecordChecksum computeChecksum(int eventIndex) {

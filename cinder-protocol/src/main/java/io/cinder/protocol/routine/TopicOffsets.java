@@ -1,7 +1,7 @@
 package io.cinder.protocol.routine;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import com.google.common.collect.Maps;
+import io.cinder.protocol.membership.FeatureLevel;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +17,11 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
     ///     [#NO_LEADER_EPOCH]
     /// @param lastRecord the last record before `offset` that was consumed, if there is one
     /// @param consumedRange null at a start, and in positions that were stored before feature level 3
-    public record Position(long offset, int leaderEpoch, @Nullable RecordChecksum lastRecord, @Nullable ConsumedRange consumedRange) {
+    public record Position(
+            long offset,
+            int leaderEpoch,
+            @Nullable RecordChecksum lastRecord,
+            @Nullable ConsumedRange consumedRange) {
         public static final int NO_LEADER_EPOCH = -1;
 
         public Position(long offset, int leaderEpoch, @Nullable RecordChecksum lastRecord) {
@@ -27,10 +31,17 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
         /// Returns the position after the records up to `nextOffset`.
         ///
         /// @param newLastRecord null if there were none
-        public Position advanceTo(long nextOffset, int nextLeaderEpoch, @Nullable RecordChecksum newLastRecord, long maxTimestampMillis) {
-            return new Position(nextOffset, nextLeaderEpoch, newLastRecord == null ? lastRecord : newLastRecord,
-                    consumedRange == null ? new ConsumedRange(offset, maxTimestampMillis)
-                    : new ConsumedRange(consumedRange.startOffset(), Math.max(consumedRange.maxTimestampMillis(), maxTimestampMillis)));
+        public Position advanceTo(
+                long nextOffset, int nextLeaderEpoch, @Nullable RecordChecksum newLastRecord, long maxTimestampMillis) {
+            return new Position(
+                    nextOffset,
+                    nextLeaderEpoch,
+                    newLastRecord == null ? lastRecord : newLastRecord,
+                    consumedRange == null
+                            ? new ConsumedRange(offset, maxTimestampMillis)
+                            : new ConsumedRange(
+                                    consumedRange.startOffset(),
+                                    Math.max(consumedRange.maxTimestampMillis(), maxTimestampMillis)));
         }
 
         public static Position of(long offset) {
@@ -70,7 +81,13 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
 
     /// Returns the positions without the components that a cluster at `featureLevel` cannot store.
     public TopicOffsets restrictToLevel(int featureLevel) {
-        return featureLevel >= FeatureLevel.LEVEL_3 ? this : new TopicOffsets(topicId,
-                Maps.transformValues(positions, position -> new Position(position.offset(), position.leaderEpoch(), position.lastRecord())));
+        return featureLevel >= FeatureLevel.LEVEL_3
+                ? this
+                : new TopicOffsets(
+                        topicId,
+                        Maps.transformValues(
+                                positions,
+                                position -> new Position(
+                                        position.offset(), position.leaderEpoch(), position.lastRecord())));
     }
 }

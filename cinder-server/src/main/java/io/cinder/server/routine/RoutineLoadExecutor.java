@@ -96,7 +96,8 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         ValueCaster caster = EventEncoder.createMapping(spec, List.of(), table.definition(), Instant.now())
                 .getInputPlan()
                 .getCaster();
-        OffsetRequest offsets = start.resolveOffsets(connect(spec, context), spec, caster, start.force(), context);
+        OffsetRequest offsets =
+                start.resolveOffsets(connect(spec, context), spec, caster, /* defaultReplacesStored= */ false, context);
         context.callCoordinator(new CreateRoutineLoad(
                 UUID.randomUUID(),
                 table.id(),

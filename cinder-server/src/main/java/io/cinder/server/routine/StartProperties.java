@@ -95,8 +95,19 @@ record StartProperties(@Nullable String defaultOffset, Map<Integer, String> offs
                 switch (text.toUpperCase(Locale.ROOT)) {
                     case "OFFSET_BEGINNING" -> new OffsetQuery.Beginning();
                     case "OFFSET_END" -> new OffsetQuery.End();
-                    default -> new OffsetQuery.AtTime(parseTime(text, caster));
+                    default -> new OffsetQuery.AtTime(parsePastTime(text, caster));
                 });
+    }
+
+    /// A future time has no offset yet, and the log's end in its place would load the records before that time.
+    private static Instant parsePastTime(String text, ValueCaster caster) {
+        Instant time = parseTime(text, caster);
+        if (time.isAfter(Instant.now())) {
+            throw RoutineLoadProperties.createError(
+                    "The start time '%s' in time zone %s is in the future; run the statement after that time, or use OFFSET_END"
+                            .formatted(text, caster.timeZone()));
+        }
+        return time;
     }
 
     private static Instant parseTime(String text, ValueCaster caster) {

@@ -78,12 +78,14 @@ class KafkaEventLogTest {
     void detectsRecordsAtOffsetsThatHadNone() throws Exception {
         try (var topic = new TopicReader("filled-gap")) {
             topic.loadValues(List.of("a"));
-            var afterAbortedRecords = new TopicOffsets.Position(3, 0, topic.position.positions().get(0).lastRecord());
+            var afterAbortedRecords = new TopicOffsets.Position(
+                    3, 0, topic.position.positions().get(0).lastRecord());
             topic.loadValues(List.of("b", "c", "d"));
 
             topic.restartReader(topic.position.withPositions(Map.of(0, afterAbortedRecords)));
 
-            assertThatThrownBy(() -> topic.readUntil(4)).hasMessageContaining("offset 1 has a record that was not loaded");
+            assertThatThrownBy(() -> topic.readUntil(4))
+                    .hasMessageContaining("offset 1 has a record that was not loaded");
         }
     }
 
@@ -92,13 +94,15 @@ class KafkaEventLogTest {
         try (var earlier = new TopicReader("earlier");
                 var later = new TopicReader("later");
                 var compacted = new TopicReader("compacted", 1, Map.of("cleanup.policy", "compact"));
-                KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "compacted"))) {
+                KafkaProducer<String, String> producer =
+                        broker.createProducer(Map.of("transactional.id", "compacted"))) {
             earlier.loadValues(List.of("a", "b"));
             // The marker at offset 1 stands for a compacted record.
             producer.initTransactions();
             for (String value : List.of("x", "y")) {
                 producer.beginTransaction();
-                producer.send(new ProducerRecord<>(compacted.name, value, value)).get();
+                producer.send(new ProducerRecord<>(compacted.name, value, value))
+                        .get();
                 producer.commitTransaction();
             }
             later.loadValues(List.of("a", "b"));
@@ -106,7 +110,8 @@ class KafkaEventLogTest {
             compacted.restartReader(compacted.position.withPositions(later.position.positions()));
             compacted.readUntil(4);
             compacted.restartReader(compacted.position.withPositions(earlier.position.positions()));
-            assertThatThrownBy(() -> compacted.readUntil(4)).hasMessageContaining("offset 0 has a record that was not loaded");
+            assertThatThrownBy(() -> compacted.readUntil(4))
+                    .hasMessageContaining("offset 0 has a record that was not loaded");
         }
     }
 
@@ -166,13 +171,14 @@ class KafkaEventLogTest {
         }
 
         TopicReader(String name, int partitionCount) throws Exception {
- this(name, partitionCount, Map.of());
-}
+            this(name, partitionCount, Map.of());
+        }
 
- TopicReader(String name, int partitionCount, Map<String, String> settings) throws Exception {
+        TopicReader(String name, int partitionCount, Map<String, String> settings) throws Exception {
             this.name = name;
             try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
-                String topicId = admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(settings)))
+                String topicId = admin.createTopics(
+                                List.of(new NewTopic(name, partitionCount, (short) 1).configs(settings)))
                         .topicId(name)
                         .get()
                         .toString();

@@ -138,7 +138,8 @@ class RoutineLoadContinuityTest extends RoutineLoadTestBase {
     @Test
     void refusesFutureStartTime() throws Exception {
         try (var topic = createTopic(1)) {
-            assertThatThrownBy(() -> topic.createJob(ONLY_ID, "'property.kafka_default_offsets' = '2999-01-01 00:00:00'"))
+            assertThatThrownBy(
+                            () -> topic.createJob(ONLY_ID, "'property.kafka_default_offsets' = '2999-01-01 00:00:00'"))
                     .hasMessageContaining("in the future");
         }
     }
