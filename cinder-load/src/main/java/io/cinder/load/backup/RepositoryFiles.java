@@ -77,9 +77,9 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
         return findRecord(ID_PATH, IDENTITY_CODEC).map(Identity::id);
     }
 
+    /// Returns the ID that the repository has afterwards, which is not `id` if another writer was first.
     public UUID writeId(UUID id) {
-        writeRecord(ID_PATH, IDENTITY_CODEC, new Identity(id));
-        return id;
+        return writeRecordIfAbsent(ID_PATH, IDENTITY_CODEC, new Identity(id)).id();
     }
 
     public List<String> listSnapshotNames() {
@@ -94,18 +94,15 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
 
     /// Never replaces the manifest of another backup.
     void writeManifest(String snapshotName, SnapshotManifest manifest) {
-        if (findManifest(snapshotName)
-                .filter(existing -> existing.position().equals(manifest.position()))
-                .isEmpty()) {
-            checkSnapshotAbsent(snapshotName);
-            writeRecord(getManifestPath(snapshotName), MANIFEST_CODEC, manifest);
+        SnapshotManifest stored = writeRecordIfAbsent(getManifestPath(snapshotName), MANIFEST_CODEC, manifest);
+        if (!stored.position().equals(manifest.position())) {
+            throw createNameConflict(snapshotName);
         }
     }
 
     public void checkSnapshotAbsent(String snapshotName) {
         if (!listFiles(getManifestPath(snapshotName)).isEmpty()) {
-            throw new CinderException(
-                    ErrorCode.ALREADY_EXISTS, "Snapshot '%s' already exists in '%s'".formatted(snapshotName, location));
+            throw createNameConflict(snapshotName);
         }
     }
 
@@ -149,6 +146,18 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
     @Override
     public void close() {
         source.close();
+    }
+
+    /// Returns the record that `path` holds afterwards. The first read protects stores that ignore the condition.
+    private <T> T writeRecordIfAbsent(String path, RecordCodec<T> codec, T value) {
+        return findRecord(path, codec).orElseGet(() -> {
+            try {
+                source.writeFileIfAbsent(getUri(path), encodeFile(codec.encode(value)));
+            } catch (IOException failure) {
+                throw createAccessError(path, failure);
+            }
+            return findRecord(path, codec).orElseThrow(() -> createLostWriteError(path));
+        });
     }
 
     private static byte[] encodeFile(byte[] record) {
@@ -208,6 +217,16 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
 
     private static String computeHash(byte[] contents) {
         return Hashing.sha256().hashBytes(contents).toString().substring(0, HASH_LENGTH);
+    }
+
+    CinderException createLostWriteError(String path) {
+        return new CinderException(
+                ErrorCode.SOURCE_UNAVAILABLE, "'%s' is absent after its write".formatted(getUri(path)));
+    }
+
+    private CinderException createNameConflict(String snapshotName) {
+        return new CinderException(
+                ErrorCode.ALREADY_EXISTS, "Snapshot '%s' already exists in '%s'".formatted(snapshotName, location));
     }
 
     private CinderException createDamageError(String path, String problem) {

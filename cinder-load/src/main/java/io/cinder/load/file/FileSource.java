@@ -50,6 +50,9 @@ public interface FileSource extends AutoCloseable {
     /// Creates or replaces a file atomically and durably.
     void writeFile(String uri, byte[] contents) throws IOException;
 
+    /// Like [#writeFile], but has no effect if the file exists when the write would take effect.
+    void writeFileIfAbsent(String uri, byte[] contents) throws IOException;
+
     @Override
     default void close() {}
 }

@@ -124,6 +124,15 @@ final class LocalFileSource implements FileSource {
 
     @Override
     public void writeFile(String uri, byte[] contents) throws IOException {
+        DurableFiles.writePrivateFile(prepareOutputPath(uri), contents);
+    }
+
+    @Override
+    public void writeFileIfAbsent(String uri, byte[] contents) throws IOException {
+        DurableFiles.writePrivateFileIfAbsent(prepareOutputPath(uri), contents);
+    }
+
+    private Path prepareOutputPath(String uri) throws IOException {
         Path path = parsePath(uri);
         Path ancestor = path;
         while (!Files.exists(ancestor)) {
@@ -131,7 +140,7 @@ final class LocalFileSource implements FileSource {
         }
         resolveLinks(ancestor, uri);
         DurableFiles.createDirectories(requireNonNull(path.getParent()));
-        DurableFiles.writePrivateFile(path, contents);
+        return path;
     }
 
     /// A repository can hold any database, in whichever subdirectory it lies.

@@ -9,6 +9,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.fileload.SourceFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -158,6 +159,15 @@ final class S3FileSource implements FileSource {
 
     @Override
     public void writeFile(String uri, byte[] contents) throws IOException {
+        putObject(uri, contents, /* isConditional= */ false);
+    }
+
+    @Override
+    public void writeFileIfAbsent(String uri, byte[] contents) throws IOException {
+        putObject(uri, contents, /* isConditional= */ true);
+    }
+
+    private void putObject(String uri, byte[] contents, boolean isConditional) throws IOException {
         Location location = Location.parse(uri);
         // All stores verify this header, but not all know the SDK's newer checksums.
         String md5 = Md5Utils.md5AsBase64(contents);
@@ -165,11 +175,24 @@ final class S3FileSource implements FileSource {
             client.putObject(
                     request -> request.bucket(location.bucket())
                             .key(location.key())
-                            .contentMD5(md5),
+                            .contentMD5(md5)
+                            .ifNoneMatch(isConditional ? "*" : null),
                     RequestBody.fromBytes(contents));
         } catch (SdkException | UncheckedIOException failure) {
-            checkTransient(failure, "write", uri);
-            throw new IOException(failure.getMessage(), failure);
+            switch (isConditional && failure instanceof S3Exception refusal ? refusal.statusCode() : 0) {
+                case HttpURLConnection.HTTP_PRECON_FAILED -> {}
+                // Another conditional write of the key is in progress.
+                case HttpURLConnection.HTTP_CONFLICT -> throw new IOException(failure.getMessage(), failure);
+                case HttpURLConnection.HTTP_NOT_IMPLEMENTED -> {
+                    if (listFiles(uri, 1).isEmpty()) {
+                        writeFile(uri, contents);
+                    }
+                }
+                default -> {
+                    checkTransient(failure, "write", uri);
+                    throw new IOException(failure.getMessage(), failure);
+                }
+            }
         }
     }
 

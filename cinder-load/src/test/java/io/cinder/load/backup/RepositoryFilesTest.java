@@ -12,6 +12,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.load.file.FileSource;
 import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.membership.ClusterIdentity;
 import java.io.IOException;
@@ -90,6 +91,24 @@ class RepositoryFilesTest {
 
         assertThat(TabletExporter.findLatestIndex(files, createTask(20))).isPresent();
         assertThat(TabletExporter.findLatestIndex(files, createTask(19))).isEmpty();
+    }
+
+    @Test
+    void keepsManifestThatAnotherBackupWritesFirst() throws IOException {
+        RepositoryFiles files = openFiles("nightly");
+        var source = new InterceptingFileSource(files.source());
+        source.beforeWrite = () -> files.writeManifest("monday", createManifest(20));
+
+        assertThatThrownBy(
+                        () -> new RepositoryFiles(source, files.location()).writeManifest("monday", createManifest(10)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.ALREADY_EXISTS);
+
+        files.writeManifest("monday", createManifest(20));
+        assertThat(files.findManifest("monday")).contains(createManifest(20));
+    }
+
+    private static SnapshotManifest createManifest(long logIndex) {
+        return new SnapshotManifest(createTask(logIndex).snapshot(), 0, "retail", List.of(), List.of(), List.of());
     }
 
     private static BackupTask.BackUpTablet createTask(long logIndex) {

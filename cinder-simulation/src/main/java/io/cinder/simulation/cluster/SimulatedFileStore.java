@@ -35,6 +35,11 @@ public final class SimulatedFileStore implements FileSource {
         }
     }
 
+    @Override
+    public void writeFileIfAbsent(String uri, byte[] contents) throws IOException {
+        writeFile(uri, contentsByUri.getOrDefault(uri, contents));
+    }
+
     /// A pattern is a prefix, with an optional final `*`.
     @Override
     public List<SourceFile> listFiles(String pattern, int maxCount) {
