@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /// The files of a [Repository], format version 1. Every call blocks.
 ///
@@ -35,10 +36,14 @@ import java.util.UUID;
 /// repeated or concurrent tasks cannot overwrite each other.
 ///
 /// A missing or altered file causes `MALFORMED_INPUT`, and a failure that may pass `SOURCE_UNAVAILABLE`.
-public record RepositoryFiles(FileSource source, String location) implements AutoCloseable {
+///
+/// @param repository what `location` must hold; null while a repository is being created
+public record RepositoryFiles(
+        FileSource source, String location, @Nullable Repository repository) implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int HASH_LENGTH = 32;
+    private static final int MAX_FILE_BYTES = Transport.MAX_FRAME_BYTES;
     private static final String ID_PATH = "repository";
     private static final String MANIFEST_PREFIX = "snapshots/";
     private static final String MANIFEST_SUFFIX = ".manifest";
@@ -56,16 +61,15 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
         static final RecordCodec<DataFile> CODEC = RecordCodec.of(DataFile.class);
     }
 
+    public RepositoryFiles(FileSource source, String location) {
+        this(source, location, null);
+    }
+
     /// Fails unless this node sees the same directory as the node that created `repository`.
     public static RepositoryFiles open(FileSource.Factory sources, Repository repository) {
-        var files = new RepositoryFiles(sources.openSource(repository.properties()), repository.location());
+        var files = new RepositoryFiles(sources.openSource(repository.properties()), repository.location(), repository);
         try {
-            if (!files.findId().equals(Optional.of(repository.id()))) {
-                throw new CinderException(
-                        ErrorCode.SOURCE_UNAVAILABLE,
-                        "'%s' does not hold repository '%s': it was deleted, or is not mounted on this node"
-                                .formatted(repository.location(), repository.name()));
-            }
+            files.checkId();
             return files;
         } catch (CinderException failure) {
             files.close();
@@ -95,6 +99,7 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
     /// Never replaces the manifest of another backup.
     void writeManifest(String snapshotName, SnapshotManifest manifest) {
         SnapshotManifest stored = writeRecordIfAbsent(getManifestPath(snapshotName), MANIFEST_CODEC, manifest);
+        checkStored(getManifestPath(snapshotName));
         if (!stored.position().equals(manifest.position())) {
             throw createNameConflict(snapshotName);
         }
@@ -128,7 +133,9 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
 
     /// Reads a file that [#addRecord] wrote.
     <T> T readRecord(String path, RecordCodec<T> codec) {
-        byte[] contents = findContents(path).orElseThrow(() -> createDamageError(path, "is missing"));
+        byte[] contents = findContents(path)
+                .or(() -> findMountedFile(path).map(file -> readContents(path, file)))
+                .orElseThrow(() -> createDamageError(path, "is missing"));
         if (!path.endsWith("/" + computeHash(contents))) {
             throw createDamageError(path, "does not match its hash");
         }
@@ -161,7 +168,14 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
     }
 
     private static byte[] encodeFile(byte[] record) {
-        ByteBuffer file = ByteBuffer.allocate(HEADER_BYTES + record.length + Integer.BYTES)
+        int sizeBytes = HEADER_BYTES + record.length + Integer.BYTES;
+        if (sizeBytes > MAX_FILE_BYTES) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A backup file has sizeBytes=%d, but a restore reads at most %d"
+                            .formatted(sizeBytes, MAX_FILE_BYTES));
+        }
+        ByteBuffer file = ByteBuffer.allocate(sizeBytes)
                 .putInt(Repository.FILE_MAGIC)
                 .putInt(FORMAT_VERSION)
                 .put(record);
@@ -182,11 +196,39 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
     }
 
     private Optional<byte[]> findContents(String path) {
-        SourceFile file = listFiles(path).get(path);
-        if (file == null) {
-            return Optional.empty();
+        return findFile(path).map(file -> readContents(path, file));
+    }
+
+    private Optional<SourceFile> findFile(String path) {
+        return Optional.ofNullable(listFiles(path).get(path));
+    }
+
+    /// Like [#findFile], but fails instead of answering from the bare mount point of an unmounted repository.
+    private Optional<SourceFile> findMountedFile(String path) {
+        checkId();
+        Optional<SourceFile> file = findFile(path);
+        checkId();
+        return file;
+    }
+
+    private void checkId() {
+        if (repository != null && !findId().equals(Optional.of(repository.id()))) {
+            throw new CinderException(
+                    ErrorCode.SOURCE_UNAVAILABLE,
+                    "'%s' does not hold repository '%s': it was deleted, or is not mounted on this node"
+                            .formatted(location, repository.name()));
         }
-        if (file.sizeBytes() > Transport.MAX_FRAME_BYTES) {
+    }
+
+    /// A write to an unmounted directory succeeds, but its file is hidden once the repository is mounted again.
+    private void checkStored(String path) {
+        if (location.startsWith("file:") && findMountedFile(path).isEmpty()) {
+            throw createLostWriteError(path);
+        }
+    }
+
+    private byte[] readContents(String path, SourceFile file) {
+        if (file.sizeBytes() > MAX_FILE_BYTES) {
             throw createDamageError(path, "has sizeBytes=" + file.sizeBytes());
         }
         ByteBuffer contents = ByteBuffer.allocate((int) file.sizeBytes());
@@ -196,7 +238,7 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
             // A repeated task may have written the same bytes again.
             throw createAccessError(path, failure);
         }
-        return Optional.of(contents.array());
+        return contents.array();
     }
 
     private void writeFile(String path, byte[] contents) {
@@ -205,6 +247,7 @@ public record RepositoryFiles(FileSource source, String location) implements Aut
         } catch (IOException failure) {
             throw createAccessError(path, failure);
         }
+        checkStored(path);
     }
 
     private static String getManifestPath(String snapshotName) {

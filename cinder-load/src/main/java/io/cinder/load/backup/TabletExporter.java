@@ -90,6 +90,7 @@ final class TabletExporter {
                         getVersions(part).getMaxVersion() <= task.version() && storedFiles.containsAll(part.files()))
                 .toList();
         List<TabletIndex.Part> parts = new ArrayList<>(selectUnchangedParts(intactParts));
+        parts.removeIf(part -> !part.files().stream().allMatch(this::isRestorable));
         long reusedBytes = new TabletIndex(task.snapshot(), parts).getSizeBytes();
         VersionSet missingVersions = VersionSet.ofRange(1, task.version())
                 .subtract(VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)));
@@ -107,6 +108,20 @@ final class TabletExporter {
                         index.getRowCount(),
                         index.getSizeBytes(),
                         index.getSizeBytes() - reusedBytes);
+    }
+
+    /// Reads `file` as a restore does, because corruption changes neither its size nor its version.
+    private boolean isRestorable(TabletIndex.FileEntry file) {
+        onStep.run();
+        try {
+            files.readRecord(file.path(), DataFile.CODEC);
+            return true;
+        } catch (CinderException failure) {
+            if (failure.getCode() == ErrorCode.MALFORMED_INPUT) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     private List<TabletIndex.Part> selectUnchangedParts(List<TabletIndex.Part> parts) {
@@ -164,8 +179,8 @@ final class TabletExporter {
                 versions.toArray(),
                 writtenRowCount,
                 writtenPaths.stream()
-                        .map(path -> requireNonNull(
-                                storedFiles.get(path), () -> "The repository does not list path=" + path))
+                        .map(path -> Optional.ofNullable(storedFiles.get(path))
+                                .orElseThrow(() -> files.createLostWriteError(path)))
                         .toList());
     }
 

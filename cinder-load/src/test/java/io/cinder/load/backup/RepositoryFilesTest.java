@@ -9,6 +9,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.load.backup.RepositoryFiles.DataFile;
 import io.cinder.load.file.FileSource;
 import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.Repository;
@@ -105,6 +106,41 @@ class RepositoryFilesTest {
 
         files.writeManifest("monday", createManifest(20));
         assertThat(files.findManifest("monday")).contains(createManifest(20));
+    }
+
+    @Test
+    void failsWriteDuringWhichRepositoryWasUnmounted() throws IOException {
+        var source = new InterceptingFileSource(openFiles("nightly").source());
+        RepositoryFiles files = createRepository(source);
+        source.beforeWrite = this::unmountRepository;
+        source.afterWrite = () -> {
+            Files.move(directory.resolve("import"), directory.resolve("mount-point"));
+            Files.move(directory.resolve("volume"), directory.resolve("import"));
+        };
+
+        assertThatThrownBy(() -> files.addRecord("tablets/1", DataFile.CODEC, new DataFile(List.of())))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SOURCE_UNAVAILABLE);
+    }
+
+    @Test
+    void reportsNoDamageWhileRepositoryIsUnmounted() throws IOException {
+        RepositoryFiles files = createRepository(openFiles("nightly").source());
+        String path = files.addRecord("tablets/1", DataFile.CODEC, new DataFile(List.of()));
+        unmountRepository();
+
+        assertThatThrownBy(() -> files.readRecord(path, DataFile.CODEC))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SOURCE_UNAVAILABLE);
+    }
+
+    private RepositoryFiles createRepository(FileSource source) throws IOException {
+        RepositoryFiles files = openFiles("nightly");
+        return RepositoryFiles.open(
+                _ -> source, new Repository("nightly", files.location(), Map.of(), files.writeId(ID), false));
+    }
+
+    private void unmountRepository() throws IOException {
+        Files.move(directory.resolve("import"), directory.resolve("volume"));
+        Files.createDirectory(directory.resolve("import"));
     }
 
     private static SnapshotManifest createManifest(long logIndex) {

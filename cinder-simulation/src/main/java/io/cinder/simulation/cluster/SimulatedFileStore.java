@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /// The files that all nodes can read. Some reads and writes fail, as those of an object store do.
@@ -25,6 +26,15 @@ public final class SimulatedFileStore implements FileSource {
 
     public void addFile(String uri, String contents) {
         contentsByUri.put(uri, contents.getBytes(UTF_8));
+    }
+
+    /// Flips one bit of each file that `uriFilter` accepts, and keeps its version.
+    public void corruptFiles(Predicate<String> uriFilter) {
+        contentsByUri.forEach((uri, contents) -> {
+            if (uriFilter.test(uri)) {
+                contents[contents.length / 2] ^= 1;
+            }
+        });
     }
 
     @Override

@@ -78,6 +78,18 @@ class BackupFaultTest {
         assertThat(simulation.await(backups.awaitLastJob()).reason()).contains("already exists");
     }
 
+    @Test
+    void reusesNoCorruptFile() {
+        simulation.await(backups.awaitLastJob());
+        cluster.getFileStore().corruptFiles(uri -> uri.contains("/tablets/") && !uri.contains("/latest-"));
+
+        simulation.await(backups.submitBackup("tuesday", table.id()));
+        simulation.await(backups.awaitLastJob());
+        simulation.await(backups.submitRestore("tuesday", "copy"));
+
+        assertThat(simulation.await(backups.awaitLastJob()).state()).isEqualTo(BackupJobStatus.State.FINISHED);
+    }
+
     private BackupJobStatus failDuringJob() {
         runUntilFirstRows();
         cluster.getNodes().getFirst().getProcess().failPower();
