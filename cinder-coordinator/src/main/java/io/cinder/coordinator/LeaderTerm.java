@@ -169,7 +169,7 @@ final class LeaderTerm {
         return new Heartbeat.Response(
                 needsAllGaps,
                 Math.max(state.catalog().getCatalog().version(), state.nodes().getVersion()),
-                state.processor().getLeaderHistory().getNewestPosition(),
+                state.processor().getLeaderHistory().getPositionForNodes(),
                 heartbeats
                         .findReport(heartbeat.incarnation().nodeId())
                         .orElseThrow()

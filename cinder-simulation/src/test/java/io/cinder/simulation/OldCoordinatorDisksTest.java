@@ -80,17 +80,39 @@ class OldCoordinatorDisksTest {
         restartCoordinators(oldDisks);
         assertNodeExits();
 
-        List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
+        recoverFromFirstCoordinator();
+        assertNodeStarts();
+    }
+
+    @Test
+void nodeRefusesEpochOfAnotherRecovery() {
+ List<SimulatedDisk.Snapshot> newestDisks = copyDisks();
+ restartCoordinators(oldDisks);
+ node.getProcess().kill();
+ recoverFromFirstCoordinator();
+ assertNodeStarts();
+ node.getProcess().kill();
+ restartCoordinators(newestDisks);
+
+ for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+  recoverFromFirstCoordinator();
+  node.restart();
+  assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(20))).hasMessageContaining(node + " exited with code=IDENTITY_MISMATCH");
+  node.getProcess().kill();
+ }
+}
+
+private void recoverFromFirstCoordinator() {
+ List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
         coordinators.forEach(coordinator -> coordinator.getProcess().kill());
         coordinators.getFirst().recoverGroup();
         coordinators.stream()
                 .skip(1)
                 .forEach(other -> other.getProcess().getDisk().wipe());
         coordinators.forEach(SimulatedCoordinator::restart);
-        assertNodeStarts();
-    }
+}
 
-    private void assertNodeExits() {
+private void assertNodeExits() {
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
                 .hasMessageContaining(node + " exited with code=IDENTITY_MISMATCH")
                 .hasMessageContaining("old data directories");

@@ -23,6 +23,8 @@ public final class GroupRecovery {
 
     private GroupRecovery() {}
 
+public static long getEpochStartIndex(int epoch) { return (long) epoch << EPOCH_INDEX_SHIFT; }
+
     /// Blocks. The disk changes to the new epoch atomically.
     public static Result recoverGroup(
             Disk disk, CheckpointStore store, StateMachine stateMachine, GroupSettings settings) throws IOException {
@@ -44,7 +46,7 @@ public final class GroupRecovery {
             storage.openLog(status.initialMembers());
             afterReplay.run();
 
-            var start = new LogPosition(status.term() + 1, (previous.epoch() + 1L) << EPOCH_INDEX_SHIFT);
+            var start = new LogPosition(status.term() + 1, getEpochStartIndex(previous.epoch() + 1));
             stateMachine.startEpoch(start.index());
             ClusterIdentity cluster = stateMachine.findClusterIdentity().orElseThrow();
             store.createCheckpoint(CheckpointDirectories.prepareSnapshotPath(disk, start.index()));

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.machine;
 
+import java.util.OptionalLong;
+import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.coordinator.CommittedPosition;
@@ -37,7 +39,13 @@ public final class LeaderHistory {
                         store.findClusterIdentity().orElseThrow(), getNewestNonce(), store.getLogIndex());
     }
 
-    void recordEntry(CommandBatch batch) {
+    /// Like [#getNewestPosition], with the `epochNonce`. Replicated records omit that, as release 0.2.0 does.
+public @Nullable CommittedPosition getPositionForNodes() {
+ CommittedPosition newest = getNewestPosition();
+ return newest == null ? null : new CommittedPosition(newest.cluster(), newest.leaderNonce(), newest.logIndex(), findEpochNonce(store.getEpoch()).orElse(CommandBatch.NO_NONCE));
+}
+
+void recordEntry(CommandBatch batch) {
         if (batch.leaderNonce() == CommandBatch.NO_NONCE || batch.leaderNonce() == getNewestNonce()) {
             return;
         }
@@ -58,17 +66,33 @@ public final class LeaderHistory {
                     "The node's data directory belongs to clusterId=%s, but the coordinators have another cluster"
                             .formatted(seen.cluster().clusterId()));
         }
-        if (seen.cluster().epoch() >= cluster.epoch() && !containsPosition(seen)) {
+        int seenEpoch = seen.cluster().epoch();
+if (seen.epochNonce() != CommandBatch.NO_NONCE && findEpochNonce(seenEpoch).orElse(seen.epochNonce()) != seen.epochNonce()) {
+ throw new CinderException(ErrorCode.IDENTITY_MISMATCH, ("The coordinators run on old data directories, which lack the recovery that started this node's epoch=%d. "
+   + "Restore a coordinator's directory from after that recovery, or the nodes' directories from before it").formatted(seenEpoch));
+}
+if (seen.cluster().epoch() >= cluster.epoch() && !containsPosition(seen)) {
             throw new CinderException(
                     ErrorCode.IDENTITY_MISMATCH,
                     ("The coordinators lack the committed entry at logIndex=%d, so they run on old data directories. "
                                     + "Restore the newest ones, or run 'cinder coordinator recover --accept-data-loss'")
                             .formatted(seen.logIndex()));
         }
-        return new VerifyLogPosition.Response(getNewestPosition());
+        return new VerifyLogPosition.Response(getPositionForNodes());
     }
 
-    private boolean containsPosition(CommittedPosition position) {
+    /// Returns the nonce of the first leadership in `epoch`, or `NO_NONCE` if there was none. Returns nothing for
+    /// epoch 0, which the cluster ID identifies, and if the history no longer reaches the epoch's start.
+private OptionalLong findEpochNonce(int epoch) {
+ long startIndex = GroupRecovery.getEpochStartIndex(epoch);
+ if (epoch == 0 || (noncesByStartIndex.size() == MAX_LEADERSHIP_COUNT && noncesByStartIndex.firstKey() > startIndex)) {
+  return OptionalLong.empty();
+ }
+ Map<Long, Long> leaderships = noncesByStartIndex.subMap(startIndex, GroupRecovery.getEpochStartIndex(epoch + 1));
+ return OptionalLong.of(leaderships.values().stream().findFirst().orElse(CommandBatch.NO_NONCE));
+}
+
+private boolean containsPosition(CommittedPosition position) {
         Map.Entry<Long, Long> leadership = noncesByStartIndex.lowerEntry(position.logIndex());
         if (leadership == null) {
             // A node that was stopped for longer than the history reaches must still be able to start.

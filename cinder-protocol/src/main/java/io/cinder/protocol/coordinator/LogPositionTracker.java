@@ -1,5 +1,7 @@
 package io.cinder.protocol.coordinator;
 
+import io.cinder.core.runtime.Cancellable;
+import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
@@ -18,11 +20,15 @@ public final class LogPositionTracker {
     /// Sends a request to one particular leader.
     interface LeaderChannel extends Function<VerifyLogPosition, CompletableFuture<VerifyLogPosition.Response>> {}
 
-    private final Scheduler scheduler;
+    /// A node with a hanging disk must still answer the statements that remove it.
+private static final Duration MAX_STORE_DELAY = Duration.ofSeconds(1);
+
+private final Scheduler scheduler;
     private final CompletableFuture<CinderException> refusal = new CompletableFuture<>();
     private @Nullable CommittedPosition position;
     private @Nullable UUID registeredClusterId;
     private Supplier<CompletableFuture<Void>> positionWriter = CompletableFuture::allOf;
+private boolean hasWriter;
 
     LogPositionTracker(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -34,6 +40,7 @@ public final class LogPositionTracker {
     public void restorePosition(@Nullable CommittedPosition stored, Supplier<CompletableFuture<Void>> writer) {
         position = stored;
         positionWriter = writer;
+hasWriter = true;
     }
 
     /// Records the cluster with which a node has registered, because it may not have a position yet.
@@ -66,6 +73,19 @@ public final class LogPositionTracker {
             verifyLeader(leader, () -> {});
         }
     }
+
+    /// Reads the newest position from `leader`, stores it, and runs `continuation` once, after `MAX_STORE_DELAY`
+    /// at the latest.
+void storeNewestPosition(LeaderChannel leader, Runnable continuation) {
+ if (position == null || !hasWriter) {
+  continuation.run();
+  return;
+ }
+ var stored = new CompletableFuture<Void>();
+ Cancellable timer = scheduler.schedule(MAX_STORE_DELAY, () -> stored.complete(null));
+ var _ = stored.thenRun(() -> { timer.cancel(); continuation.run(); });
+ verifyLeader(leader, () -> { var _ = positionWriter.get().thenRun(() -> stored.complete(null)); });
+}
 
     /// Runs `onVerified` if `leader` answers that its log has the position.
     void verifyLeader(LeaderChannel leader, Runnable onVerified) {

@@ -1,5 +1,6 @@
 package io.cinder.protocol.coordinator;
 
+import io.cinder.protocol.membership.RegisterNode;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -271,7 +272,10 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
             return request instanceof Command || request instanceof LinearizableRead;
         }
 
-        boolean isStalled() {
+        /// A node records its epoch before it writes any data in it.
+boolean needsStoredPosition() { return request instanceof RegisterNode; }
+
+boolean isStalled() {
             return destination == null || scheduler.getNanoTime() - attemptNanos >= PROBE_INTERVAL.toNanos();
         }
 
@@ -296,10 +300,10 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                         }
                         pendingCalls.remove(this);
                         updateCheckTimer();
-                        result.complete(response);
+                        if (needsStoredPosition()) { positionTracker.storeNewestPosition(openChannel(route), () -> result.complete(response)); } else { result.complete(response); }
                     },
                     failure -> {
-                        if (attemptNumber == attemptCount && !result.isDone()) {
+                        if (attemptNumber == attemptCount && pendingCalls.contains(this)) {
                             onAttemptFailed(route, failure);
                         }
                     });
