@@ -102,6 +102,18 @@ void nodeRefusesEpochOfAnotherRecovery() {
  }
 }
 
+@Test
+void nodeThatLostPowerRefusesLogWithoutStatementThatItJustAcknowledged() {
+ List<SimulatedDisk.Snapshot> disksBeforeStatement = copyDisks();
+ simulation.await(node.submitRequest(services -> services.context().coordinator().call(createCommand(), Duration.ofMinutes(1))));
+ node.getProcess().failPower();
+ restartCoordinators(disksBeforeStatement);
+
+ node.restart();
+
+ assertNodeExits();
+}
+
 private void recoverFromFirstCoordinator() {
  List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
         coordinators.forEach(coordinator -> coordinator.getProcess().kill());

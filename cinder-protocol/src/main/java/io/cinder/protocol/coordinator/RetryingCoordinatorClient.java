@@ -1,5 +1,6 @@
 package io.cinder.protocol.coordinator;
 
+import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.membership.RegisterNode;
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -272,8 +273,9 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
             return request instanceof Command || request instanceof LinearizableRead;
         }
 
-        /// A node records its epoch before it writes any data in it.
-boolean needsStoredPosition() { return request instanceof RegisterNode; }
+        /// A node records its epoch before it writes any data in it. It records a statement before it acknowledges
+        /// it, because no tablet version would reveal that the coordinators have forgotten it.
+boolean needsStoredPosition() { return request instanceof RegisterNode || request instanceof DdlCommand; }
 
 boolean isStalled() {
             return destination == null || scheduler.getNanoTime() - attemptNanos >= PROBE_INTERVAL.toNanos();
