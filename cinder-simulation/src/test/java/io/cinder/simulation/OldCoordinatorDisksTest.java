@@ -85,46 +85,48 @@ class OldCoordinatorDisksTest {
     }
 
     @Test
-void nodeRefusesEpochOfAnotherRecovery() {
- List<SimulatedDisk.Snapshot> newestDisks = copyDisks();
- restartCoordinators(oldDisks);
- node.getProcess().kill();
- recoverFromFirstCoordinator();
- assertNodeStarts();
- node.getProcess().kill();
- restartCoordinators(newestDisks);
+    void nodeRefusesEpochOfAnotherRecovery() {
+        List<SimulatedDisk.Snapshot> newestDisks = copyDisks();
+        restartCoordinators(oldDisks);
+        node.getProcess().kill();
+        recoverFromFirstCoordinator();
+        assertNodeStarts();
+        node.getProcess().kill();
+        restartCoordinators(newestDisks);
 
- for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
-  recoverFromFirstCoordinator();
-  node.restart();
-  assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(20))).hasMessageContaining(node + " exited with code=IDENTITY_MISMATCH");
-  node.getProcess().kill();
- }
-}
+        for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+            recoverFromFirstCoordinator();
+            node.restart();
+            assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(20)))
+                    .hasMessageContaining(node + " exited with code=IDENTITY_MISMATCH");
+            node.getProcess().kill();
+        }
+    }
 
-@Test
-void nodeThatLostPowerRefusesLogWithoutStatementThatItJustAcknowledged() {
- List<SimulatedDisk.Snapshot> disksBeforeStatement = copyDisks();
- simulation.await(node.submitRequest(services -> services.context().coordinator().call(createCommand(), Duration.ofMinutes(1))));
- node.getProcess().failPower();
- restartCoordinators(disksBeforeStatement);
+    @Test
+    void nodeThatLostPowerRefusesLogWithoutStatementThatItJustAcknowledged() {
+        List<SimulatedDisk.Snapshot> disksBeforeStatement = copyDisks();
+        simulation.await(node.submitRequest(
+                services -> services.context().coordinator().call(createCommand(), Duration.ofMinutes(1))));
+        node.getProcess().failPower();
+        restartCoordinators(disksBeforeStatement);
 
- node.restart();
+        node.restart();
 
- assertNodeExits();
-}
+        assertNodeExits();
+    }
 
-private void recoverFromFirstCoordinator() {
- List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
+    private void recoverFromFirstCoordinator() {
+        List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
         coordinators.forEach(coordinator -> coordinator.getProcess().kill());
         coordinators.getFirst().recoverGroup();
         coordinators.stream()
                 .skip(1)
                 .forEach(other -> other.getProcess().getDisk().wipe());
         coordinators.forEach(SimulatedCoordinator::restart);
-}
+    }
 
-private void assertNodeExits() {
+    private void assertNodeExits() {
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
                 .hasMessageContaining(node + " exited with code=IDENTITY_MISMATCH")
                 .hasMessageContaining("old data directories");

@@ -23,7 +23,9 @@ public final class GroupRecovery {
 
     private GroupRecovery() {}
 
-public static long getEpochStartIndex(int epoch) { return (long) epoch << EPOCH_INDEX_SHIFT; }
+    public static long getEpochStartIndex(int epoch) {
+        return (long) epoch << EPOCH_INDEX_SHIFT;
+    }
 
     /// Blocks. The disk changes to the new epoch atomically.
     public static Result recoverGroup(

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.machine;
 
-import java.util.OptionalLong;
 import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -9,6 +8,7 @@ import io.cinder.protocol.coordinator.VerifyLogPosition;
 import io.cinder.protocol.membership.ClusterIdentity;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +40,18 @@ public final class LeaderHistory {
     }
 
     /// Like [#getNewestPosition], with the `epochNonce`. Replicated records omit that, as release 0.2.0 does.
-public @Nullable CommittedPosition getPositionForNodes() {
- CommittedPosition newest = getNewestPosition();
- return newest == null ? null : new CommittedPosition(newest.cluster(), newest.leaderNonce(), newest.logIndex(), findEpochNonce(store.getEpoch()).orElse(CommandBatch.NO_NONCE));
-}
+    public @Nullable CommittedPosition getPositionForNodes() {
+        CommittedPosition newest = getNewestPosition();
+        return newest == null
+                ? null
+                : new CommittedPosition(
+                        newest.cluster(),
+                        newest.leaderNonce(),
+                        newest.logIndex(),
+                        findEpochNonce(store.getEpoch()).orElse(CommandBatch.NO_NONCE));
+    }
 
-void recordEntry(CommandBatch batch) {
+    void recordEntry(CommandBatch batch) {
         if (batch.leaderNonce() == CommandBatch.NO_NONCE || batch.leaderNonce() == getNewestNonce()) {
             return;
         }
@@ -67,11 +73,15 @@ void recordEntry(CommandBatch batch) {
                             .formatted(seen.cluster().clusterId()));
         }
         int seenEpoch = seen.cluster().epoch();
-if (seen.epochNonce() != CommandBatch.NO_NONCE && findEpochNonce(seenEpoch).orElse(seen.epochNonce()) != seen.epochNonce()) {
- throw new CinderException(ErrorCode.IDENTITY_MISMATCH, ("The coordinators run on old data directories, which lack the recovery that started this node's epoch=%d. "
-   + "Restore a coordinator's directory from after that recovery, or the nodes' directories from before it").formatted(seenEpoch));
-}
-if (seen.cluster().epoch() >= cluster.epoch() && !containsPosition(seen)) {
+        if (seen.epochNonce() != CommandBatch.NO_NONCE
+                && findEpochNonce(seenEpoch).orElse(seen.epochNonce()) != seen.epochNonce()) {
+            throw new CinderException(
+                    ErrorCode.IDENTITY_MISMATCH,
+                    ("The coordinators run on old data directories, which lack the recovery that started this node's epoch=%d. "
+                                    + "Restore a coordinator's directory from after that recovery, or the nodes' directories from before it")
+                            .formatted(seenEpoch));
+        }
+        if (seen.cluster().epoch() >= cluster.epoch() && !containsPosition(seen)) {
             throw new CinderException(
                     ErrorCode.IDENTITY_MISMATCH,
                     ("The coordinators lack the committed entry at logIndex=%d, so they run on old data directories. "
@@ -83,16 +93,18 @@ if (seen.cluster().epoch() >= cluster.epoch() && !containsPosition(seen)) {
 
     /// Returns the nonce of the first leadership in `epoch`, or `NO_NONCE` if there was none. Returns nothing for
     /// epoch 0, which the cluster ID identifies, and if the history no longer reaches the epoch's start.
-private OptionalLong findEpochNonce(int epoch) {
- long startIndex = GroupRecovery.getEpochStartIndex(epoch);
- if (epoch == 0 || (noncesByStartIndex.size() == MAX_LEADERSHIP_COUNT && noncesByStartIndex.firstKey() > startIndex)) {
-  return OptionalLong.empty();
- }
- Map<Long, Long> leaderships = noncesByStartIndex.subMap(startIndex, GroupRecovery.getEpochStartIndex(epoch + 1));
- return OptionalLong.of(leaderships.values().stream().findFirst().orElse(CommandBatch.NO_NONCE));
-}
+    private OptionalLong findEpochNonce(int epoch) {
+        long startIndex = GroupRecovery.getEpochStartIndex(epoch);
+        if (epoch == 0
+                || (noncesByStartIndex.size() == MAX_LEADERSHIP_COUNT && noncesByStartIndex.firstKey() > startIndex)) {
+            return OptionalLong.empty();
+        }
+        Map<Long, Long> leaderships =
+                noncesByStartIndex.subMap(startIndex, GroupRecovery.getEpochStartIndex(epoch + 1));
+        return OptionalLong.of(leaderships.values().stream().findFirst().orElse(CommandBatch.NO_NONCE));
+    }
 
-private boolean containsPosition(CommittedPosition position) {
+    private boolean containsPosition(CommittedPosition position) {
         Map.Entry<Long, Long> leadership = noncesByStartIndex.lowerEntry(position.logIndex());
         if (leadership == null) {
             // A node that was stopped for longer than the history reaches must still be able to start.

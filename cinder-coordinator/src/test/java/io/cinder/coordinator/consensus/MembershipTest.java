@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.coordinator.consensus.SimulatedGroup.Member;
+import io.cinder.protocol.coordinator.GetCoordinatorAddresses;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
 import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.DropCoordinator;
@@ -14,6 +15,7 @@ import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -159,6 +161,27 @@ class MembershipTest {
                 .containsExactly(dead.getName());
         assertThatThrownBy(() -> group.callLeader(new DropCoordinator(follower.getName())))
                 .hasMessageContaining("no responsive majority");
+    }
+
+    @Test
+    void clientReturnsToConfiguredAddressesAfterOutdatedMemberList() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 1);
+        Member leader = group.waitForLeader();
+        SimulatedProcess emptied = simulation.addProcess("emptied");
+        var firstMembers = new GetCoordinatorAddresses.Response(1, List.of(new Address("dropped", 1)), null);
+        emptied.getRpc()
+                .registerHandler(GetCoordinatorAddresses.class, _ -> CompletableFuture.completedFuture(firstMembers));
+        addMembers(group, 2);
+        SimulatedProcess node = simulation.addProcess("node");
+        var client = new RetryingCoordinatorClient(
+                node.getEnvironment(), node.getRpc(), List.of(emptied.getAddress(), leader.getAddress()));
+        simulation.getNetwork().blockLink(node.getAddress(), leader.getAddress());
+        var members = client.call(new ListCoordinators(), Duration.ofSeconds(10));
+        simulation.runFor(Duration.ofSeconds(6));
+
+        simulation.getNetwork().healPartitions();
+
+        assertThat(simulation.await(members).coordinators()).hasSize(3);
     }
 
     private void assertNoLeaderIsElected(SimulatedGroup group) {

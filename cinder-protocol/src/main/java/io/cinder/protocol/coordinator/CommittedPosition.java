@@ -9,5 +9,7 @@ import io.cinder.protocol.membership.ClusterIdentity;
 /// @param epochNonce the nonce of the epoch's first leadership, or 0 if it is not stated. Two recoveries from
 ///     one epoch start epochs with the same number.
 public record CommittedPosition(ClusterIdentity cluster, long leaderNonce, long logIndex, long epochNonce) {
- public CommittedPosition(ClusterIdentity cluster, long leaderNonce, long logIndex) { this(cluster, leaderNonce, logIndex, 0); }
+    public CommittedPosition(ClusterIdentity cluster, long leaderNonce, long logIndex) {
+        this(cluster, leaderNonce, logIndex, 0);
+    }
 }

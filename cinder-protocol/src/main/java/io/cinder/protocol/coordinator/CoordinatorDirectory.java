@@ -6,6 +6,7 @@ import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -26,6 +27,7 @@ final class CoordinatorDirectory {
 
     private final Scheduler scheduler;
     private final Rpc rpc;
+    private final List<Address> configuredAddresses;
     private final LogPositionTracker positionTracker;
 
     /// The addresses whose last answer came from another cluster.
@@ -37,6 +39,7 @@ final class CoordinatorDirectory {
             Scheduler scheduler, Rpc rpc, LogPositionTracker positionTracker, List<Address> configuredAddresses) {
         this.scheduler = scheduler;
         this.rpc = rpc;
+        this.configuredAddresses = List.copyOf(configuredAddresses);
         this.positionTracker = positionTracker;
         this.members = new GetCoordinatorAddresses.Response(0, List.copyOf(configuredAddresses), null);
         this.lastRefreshNanos = scheduler.getNanoTime();
@@ -61,7 +64,12 @@ final class CoordinatorDirectory {
             return;
         }
         lastRefreshNanos = scheduler.getNanoTime();
-        for (Address address : members.addresses()) {
+        Set<Address> addresses = new LinkedHashSet<>(members.addresses());
+        if (minInterval.equals(URGENT_REFRESH_INTERVAL)) {
+            // The known list may come from a member that is catching up, and name only dropped members.
+            addresses.addAll(configuredAddresses);
+        }
+        for (Address address : addresses) {
             // Another member or the next refresh makes up for a failure.
             Futures.addCallback(
                     rpc.call(address, new GetCoordinatorAddresses(), IDLE_REFRESH_INTERVAL),

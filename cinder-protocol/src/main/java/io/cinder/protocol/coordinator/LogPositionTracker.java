@@ -1,11 +1,11 @@
 package io.cinder.protocol.coordinator;
 
-import io.cinder.core.runtime.Cancellable;
-import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -21,14 +21,14 @@ public final class LogPositionTracker {
     interface LeaderChannel extends Function<VerifyLogPosition, CompletableFuture<VerifyLogPosition.Response>> {}
 
     /// A node with a hanging disk must still answer the statements that remove it.
-private static final Duration MAX_STORE_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAX_STORE_DELAY = Duration.ofSeconds(1);
 
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final CompletableFuture<CinderException> refusal = new CompletableFuture<>();
     private @Nullable CommittedPosition position;
     private @Nullable UUID registeredClusterId;
     private Supplier<CompletableFuture<Void>> positionWriter = CompletableFuture::allOf;
-private boolean hasWriter;
+    private boolean hasWriter;
 
     LogPositionTracker(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -40,7 +40,7 @@ private boolean hasWriter;
     public void restorePosition(@Nullable CommittedPosition stored, Supplier<CompletableFuture<Void>> writer) {
         position = stored;
         positionWriter = writer;
-hasWriter = true;
+        hasWriter = true;
     }
 
     /// Records the cluster with which a node has registered, because it may not have a position yet.
@@ -76,16 +76,21 @@ hasWriter = true;
 
     /// Reads the newest position from `leader`, stores it, and runs `continuation` once, after `MAX_STORE_DELAY`
     /// at the latest.
-void storeNewestPosition(LeaderChannel leader, Runnable continuation) {
- if (position == null || !hasWriter) {
-  continuation.run();
-  return;
- }
- var stored = new CompletableFuture<Void>();
- Cancellable timer = scheduler.schedule(MAX_STORE_DELAY, () -> stored.complete(null));
- var _ = stored.thenRun(() -> { timer.cancel(); continuation.run(); });
- verifyLeader(leader, () -> { var _ = positionWriter.get().thenRun(() -> stored.complete(null)); });
-}
+    void storeNewestPosition(LeaderChannel leader, Runnable continuation) {
+        if (position == null || !hasWriter) {
+            continuation.run();
+            return;
+        }
+        var stored = new CompletableFuture<Void>();
+        Cancellable timer = scheduler.schedule(MAX_STORE_DELAY, () -> stored.complete(null));
+        var _ = stored.thenRun(() -> {
+            timer.cancel();
+            continuation.run();
+        });
+        verifyLeader(leader, () -> {
+            var _ = positionWriter.get().thenRun(() -> stored.complete(null));
+        });
+    }
 
     /// Runs `onVerified` if `leader` answers that its log has the position.
     void verifyLeader(LeaderChannel leader, Runnable onVerified) {

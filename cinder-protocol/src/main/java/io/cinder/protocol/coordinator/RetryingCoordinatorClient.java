@@ -1,7 +1,5 @@
 package io.cinder.protocol.coordinator;
 
-import io.cinder.protocol.ddl.DdlCommand;
-import io.cinder.protocol.membership.RegisterNode;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -11,7 +9,9 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
 import io.cinder.protocol.transport.TrafficClass;
@@ -275,9 +275,11 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
         /// A node records its epoch before it writes any data in it. It records a statement before it acknowledges
         /// it, because no tablet version would reveal that the coordinators have forgotten it.
-boolean needsStoredPosition() { return request instanceof RegisterNode || request instanceof DdlCommand; }
+        boolean needsStoredPosition() {
+            return request instanceof RegisterNode || request instanceof DdlCommand;
+        }
 
-boolean isStalled() {
+        boolean isStalled() {
             return destination == null || scheduler.getNanoTime() - attemptNanos >= PROBE_INTERVAL.toNanos();
         }
 
@@ -302,7 +304,11 @@ boolean isStalled() {
                         }
                         pendingCalls.remove(this);
                         updateCheckTimer();
-                        if (needsStoredPosition()) { positionTracker.storeNewestPosition(openChannel(route), () -> result.complete(response)); } else { result.complete(response); }
+                        if (needsStoredPosition()) {
+                            positionTracker.storeNewestPosition(openChannel(route), () -> result.complete(response));
+                        } else {
+                            result.complete(response);
+                        }
                     },
                     failure -> {
                         if (attemptNumber == attemptCount && pendingCalls.contains(this)) {
