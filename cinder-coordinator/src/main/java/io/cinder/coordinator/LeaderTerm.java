@@ -3,6 +3,7 @@ package io.cinder.coordinator;
 import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.ddl.ExpiryClock;
 import io.cinder.coordinator.ddl.PartitionExpirer;
 import io.cinder.coordinator.ddl.RecycleBinExpirer;
 import io.cinder.coordinator.fileload.FileLoadScheduler;
@@ -112,7 +113,12 @@ final class LeaderTerm {
                 preparedParts,
                 fileLoadScheduler,
                 new PartitionExpirer(
-                        environment, state.catalog(), state.fileLoads()::isLoadingTable, state.conflicts()),
+                        new ExpiryClock(environment.wallClock(), state.nodes(), heartbeats, state.versionHistory()),
+                        state.catalog(),
+                        state.labels().getBackups(),
+                        state.fileLoads()::isLoadingTable,
+                        state.transactions(),
+                        state.conflicts()),
                 new RecycleBinExpirer(
                         state.recycleBin(),
                         state.nodes(),

@@ -96,7 +96,8 @@ final class ScriptedNode {
                 new Heartbeat.GapReport(baseSequenceNumber, changed, List.of()),
                 supportedFeatureLevel,
                 sizeReport,
-                /* pendingLossCount= */ 0);
+                /* pendingLossCount= */ 0,
+                process.getEnvironment().wallClock().millis());
     }
 
     private void sendHeartbeats() {

@@ -193,7 +193,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
                                 NO_GAPS,
                                 FeatureLevel.SUPPORTED,
                                 Heartbeat.SizeReport.EMPTY,
-                                /* pendingLossCount= */ 0),
+                                /* pendingLossCount= */ 0,
+                                context.environment().wallClock().millis()),
                         HEARTBEAT_INTERVAL)
                 .thenAccept(response -> subscriber.recordEventIndex(response.eventIndex()));
         getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));

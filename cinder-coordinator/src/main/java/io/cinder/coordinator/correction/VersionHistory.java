@@ -107,6 +107,12 @@ public final class VersionHistory {
         return recordCount == 0 ? List.of() : List.of(new ExpireVersions(throughNumber));
     }
 
+    public Optional<EntryStamp> findOldestStamp() {
+        return lastSequenceNumber.getValue() == 0
+                ? Optional.empty()
+                : Optional.of(getOldestChange().stamp());
+    }
+
     /// Requires a table at feature level 2, whose creation or upgrade is a change.
     Change getOldestChange() {
         return lastExpiredChange == null ? getChange(1) : lastExpiredChange;

@@ -6,10 +6,12 @@ import com.google.common.collect.Comparators;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.label.LabelBackups;
+import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
 import io.cinder.core.id.TableId;
-import io.cinder.core.runtime.Environment;
 import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
@@ -29,8 +31,8 @@ import java.util.stream.Stream;
 /// Drops the partitions that are older than their table's [PartitionTtl], and abandoned [StagingTable]s.
 /// Confined to the event loop.
 ///
-/// Age counts from the clock or from the end of the newest partition, whichever is earlier. So neither a clock
-/// that jumps forward nor a row with a future date can drop current data by itself.
+/// Age counts from the [ExpiryClock] or from the end of the newest partition with a commit, whichever is earlier. So
+/// neither a wrong clock nor a row with a future date can drop current data by itself.
 public final class PartitionExpirer implements LeaderTask {
     /// The shortest period is an hour, so a few seconds of delay do not matter.
     private static final long CHECK_INTERVAL_MILLIS = 5_000;
@@ -38,8 +40,10 @@ public final class PartitionExpirer implements LeaderTask {
     /// Keeps one pass's commands within a few milliseconds.
     private static final int MAX_DROPS_PER_PASS = 100;
 
-    private final Environment environment;
+    private final ExpiryClock clock;
     private final CatalogState catalog;
+    private final LabelBackups restoredTables;
+    private final ExpiryWaits waits;
     private final Predicate<TableId> hasFileLoad;
     private final TwoPhaseConflicts conflicts;
     private long nextCheckMillis;
@@ -47,11 +51,15 @@ public final class PartitionExpirer implements LeaderTask {
     /// @param hasFileLoad such a table is skipped, because a job with old rows would keep creating their
     ///     partition again
     public PartitionExpirer(
-            Environment environment,
+            ExpiryClock clock,
             CatalogState catalog,
+            LabelBackups restoredTables,
             Predicate<TableId> hasFileLoad,
+            OpenTransactions transactions,
             TwoPhaseConflicts conflicts) {
-        this.environment = environment;
+        this.clock = clock;
+        this.restoredTables = restoredTables;
+        waits = new ExpiryWaits(transactions);
         this.catalog = catalog;
         this.hasFileLoad = hasFileLoad;
         this.conflicts = conflicts;
@@ -63,7 +71,7 @@ public final class PartitionExpirer implements LeaderTask {
             return List.of();
         }
         nextCheckMillis = logTimeMillis + CHECK_INTERVAL_MILLIS;
-        return Stream.concat(planPartitionDrops(), planStagingTableDrops(logTimeMillis))
+        return Stream.concat(planPartitionDrops(logTimeMillis), planStagingTableDrops(logTimeMillis))
                 .limit(MAX_DROPS_PER_PASS)
                 .toList();
     }
@@ -84,8 +92,12 @@ public final class PartitionExpirer implements LeaderTask {
                 .map(table -> new CatalogCommands.DropStagingTable(table.getId()));
     }
 
-    private Stream<Command<?>> planPartitionDrops() {
-        return catalog.streamTables()
+    private Stream<Command<?>> planPartitionDrops(long logTimeMillis) {
+        Optional<Instant> time = clock.findTime(logTimeMillis);
+        if (time.isEmpty()) {
+            return Stream.empty();
+        }
+        List<PartitionState> expired = catalog.streamTables()
                 .filter(table ->
                         PartitionTtl.findIn(table.getDescriptor().definition()).isPresent()
                                 && !table.isStaged()
@@ -93,19 +105,37 @@ public final class PartitionExpirer implements LeaderTask {
                 .flatMap(table -> table.copyPartitions().stream()
                         .filter(PartitionExpirer::hasPeriod)
                         .takeWhile(
-                                createExpiryTest(table, environment.wallClock().instant())))
+                                createExpiryTest(table, getTableTime(table, time.get()), PartitionState::hasCommits)))
+                .toList();
+        return waits.selectDroppable(expired, logTimeMillis).stream()
                 .filter(partition ->
                         conflicts.findPreparedConflict(List.of(partition)).isEmpty())
                 .map(partition ->
                         new CatalogCommands.ExpirePartition(partition.getTable().getId(), partition.getKey()));
     }
 
+    /// A restored table keeps the age of its snapshot, and so all its rows, until its first load.
+    private Instant getTableTime(TableState table, Instant time) {
+        long restoreIndex = table.findCreation().map(EntryStamp::logIndex).orElse(0L);
+        return restoredTables
+                .findSnapshotTime(table.getId())
+                .filter(snapshotTime -> snapshotTime.isBefore(time)
+                        && table.copyPartitions().stream()
+                                .allMatch(partition -> partition.getLastCommitIndex() <= restoreIndex))
+                .orElse(time);
+    }
+
     /// Returns a test for the partitions that are older than the table's TTL at `time`.
-    static Predicate<PartitionState> createExpiryTest(TableState table, Instant time) {
+    ///
+    /// @param canBeNewest selects the partitions from whose end the age may count
+    static Predicate<PartitionState> createExpiryTest(
+            TableState table, Instant time, Predicate<PartitionState> canBeNewest) {
         TableDefinition definition = table.getDescriptor().definition();
         Optional<PartitionTtl> ttl = PartitionTtl.findIn(definition);
-        Optional<PartitionState> newest =
-                table.findPartitionBefore(Long.MAX_VALUE).filter(PartitionExpirer::hasPeriod);
+        Optional<PartitionState> newest = table.copyPartitions().reversed().stream()
+                .filter(canBeNewest)
+                .findFirst()
+                .filter(PartitionExpirer::hasPeriod);
         if (ttl.isEmpty() || newest.isEmpty()) {
             return _ -> false;
         }

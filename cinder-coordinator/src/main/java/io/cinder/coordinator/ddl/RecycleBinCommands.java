@@ -103,7 +103,9 @@ public final class RecycleBinCommands {
                             .formatted(name));
         }
         if (PartitionExpirer.createExpiryTest(
-                        table, Instant.ofEpochMilli(store.getStamp().epochMillis()))
+                        table,
+                        Instant.ofEpochMilli(store.getStamp().epochMillis()),
+                        newest -> newest.hasCommits() || store.getFeatureLevel() < FeatureLevel.LEVEL_3)
                 .test(partition)) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,

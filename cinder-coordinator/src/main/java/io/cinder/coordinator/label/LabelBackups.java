@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -120,6 +121,11 @@ public final class LabelBackups {
                 .filter(table -> table.databaseId().equals(databaseId)
                         && catalog.findTable(table.id()).isPresent())
                 .map(RestoredTable::snapshotTime);
+    }
+
+    /// Returns the time of the snapshot from which a table was restored.
+    public Optional<Instant> findSnapshotTime(TableId tableId) {
+        return storedTables.findValue(tableId.value()).map(RestoredTable::snapshotTime);
     }
 
     private void removeDeletedTables() {

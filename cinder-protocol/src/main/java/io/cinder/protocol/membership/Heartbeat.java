@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param gaps those of the last checkpoint, and after release 0.2.0 also the current ones
 /// @param sizes null from release 0.1.0
 /// @param pendingLossCount increases whenever this incarnation may have lost pending segments; 0 up to release 0.2.0
+/// @param epochMillis the node's wall clock; 0 up to release 0.2.0
 @TypeId(131)
 public record Heartbeat(
         NodeIncarnation incarnation,
@@ -27,7 +28,8 @@ public record Heartbeat(
         GapReport gaps,
         int supportedFeatureLevel,
         @Nullable SizeReport sizes,
-        long pendingLossCount)
+        long pendingLossCount,
+        long epochMillis)
         implements LeaderRequest<Heartbeat.Response> {
     /// Changes to the set of replicas with gaps.
     ///

@@ -77,7 +77,8 @@ public final class HeartbeatSender {
                 createGapReport(gaps),
                 FeatureLevel.SUPPORTED,
                 sizes.createReport(sequenceNumber),
-                pending.getLossCount());
+                pending.getLossCount(),
+                context.environment().wallClock().millis());
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),
