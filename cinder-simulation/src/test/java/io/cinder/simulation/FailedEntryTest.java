@@ -9,9 +9,9 @@ import io.cinder.simulation.workload.Workload;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
-/// Fails a read of the followers' stores inside the log entry of a commit, while the nodes poll them.
 import org.junit.jupiter.params.provider.ValueSource;
 
+/// Fails a read of the followers' stores inside the log entry of a commit, while the nodes poll them.
 class FailedEntryTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -14,9 +14,9 @@ import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-/// Runs a coordinator that leads a cluster of its own, with a longer log.
 import org.junit.jupiter.api.Test;
 
+/// Runs a coordinator that leads a cluster of its own, with a longer log.
 class ForeignCoordinatorTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation);

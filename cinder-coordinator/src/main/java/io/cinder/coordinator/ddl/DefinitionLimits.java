@@ -7,7 +7,6 @@ import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.core.schema.TableComments;
 import io.cinder.protocol.backup.SubmitRestore;
-/// Keeps the table definitions within the heap and within one frame. Confined to the event loop.
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.ddl.SetTableProperties;
@@ -15,6 +14,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
+/// Keeps the table definitions within the heap and within one frame. Confined to the event loop.
 record DefinitionLimits(CatalogState catalog) {
     private static final SizeLimit COLUMN_COUNT =
             new SizeLimit("The table's column count", 10_000, "use several tables");

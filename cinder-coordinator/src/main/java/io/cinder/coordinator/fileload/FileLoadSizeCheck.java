@@ -4,12 +4,12 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.InputFile;
-/// Keeps the definitions of the running file loads within the heap. Confined to the event loop.
 import io.cinder.protocol.fileload.SubmitFileLoad;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.Objects;
 
+/// Keeps the definitions of the running file loads within the heap. Confined to the event loop.
 record FileLoadSizeCheck(CatalogState catalog, FileLoadJobs jobs) {
     private static final SizeLimit TOTAL_BYTES = new SizeLimit(
             "The size in bytes of the running file loads' definitions",

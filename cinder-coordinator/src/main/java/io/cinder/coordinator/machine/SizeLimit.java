@@ -1,13 +1,13 @@
 package io.cinder.coordinator.machine;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+
 /// A bound on a part of the replicated state. It is a constant, because every coordinator must refuse the same
 /// commands.
 ///
 /// @param quantity names the bounded value in error messages
 /// @param advice tells the user how to get below the limit
-import io.cinder.core.error.ErrorCode;
-
 public record SizeLimit(String quantity, long maxValue, String advice) {
     public void checkValue(long value) {
         if (value > maxValue) {

@@ -3,11 +3,11 @@ package io.cinder.coordinator.publish;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.publish.PublishEvent;
-/// Collects the events of one poll response. Adjacent assignments of one table share an event, and so its
-/// definition.
 import java.util.ArrayList;
 import java.util.List;
 
+/// Collects the events of one poll response. Adjacent assignments of one table share an event, and so its
+/// definition.
 final class EventPage {
     /// A page of events or assignments ends with the table definition that reaches this size.
     static final int TARGET_DEFINITION_BYTES = 1 << 20;
