@@ -162,7 +162,8 @@ public final class Coordinator {
                 .findClusterIdentity()
                 .map(ClusterIdentity::clusterId)
                 .orElse(null);
-        if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
+        // A coordinator without entries must answer, so that its nodes detect an emptied group of one at once.
+        if (clusterId != null && expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
             throw new CinderException(
                     ErrorCode.NOT_LEADER,
                     "Coordinator '%s' has clusterId=%s, expected %s".formatted(name, clusterId, expectedClusterId));

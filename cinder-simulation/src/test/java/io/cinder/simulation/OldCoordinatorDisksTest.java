@@ -116,6 +116,17 @@ class OldCoordinatorDisksTest {
         assertNodeExits();
     }
 
+    @Test
+    void runningNodeRefusesNewClusterBeforeItsFirstEntry() {
+        for (SimulatedCoordinator coordinator : cluster.getCoordinators()) {
+            coordinator.getProcess().kill();
+            coordinator.getProcess().getDisk().wipe();
+            coordinator.restart();
+        }
+
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5))).hasMessageContaining("another cluster");
+    }
+
     private void recoverFromFirstCoordinator() {
         List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
         coordinators.forEach(coordinator -> coordinator.getProcess().kill());
