@@ -243,7 +243,12 @@ public final class CatalogState {
                 && partition.getLastCommitIndex() >= sharingIndex.getValue();
     }
 
-    public void markTablePurged(TableState table) {
+    /// Makes the earlier labels of `table` report removed data.
+ public void countDelete(TableState table) {
+ updateTable(table, table.getStored().countDelete());
+ }
+
+ public void markTablePurged(TableState table) {
         updateTable(table, table.getStored().withPurgeIndex(store.getLogIndex()));
         advanceVersion();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableState {
     /// @param dropped the table has left the catalog, and remains only until its tablets are removed
     /// @param layoutVersion the log index of the last change to the schema, the partitions or their placement
-    /// @param removalCount how many partitions have been dropped or replaced
+    /// @param removalCount how many partitions have been dropped or replaced, plus the deletes from feature level 3
     /// @param lastRemovalIndex the log index of the last change to the partitions that ended the history
     /// @param creation null for a table from feature level 1
     /// @param purgeIndex the log index of the last purge
@@ -72,7 +72,11 @@ public final class TableState {
                     nameIndex);
         }
 
-        Stored endHistoryBefore(long logIndex) {
+        Stored countDelete() {
+ return countRemoval(lastRecyclingIndex, /* keepsHistory= */ true);
+ }
+
+ Stored endHistoryBefore(long logIndex) {
             return new Stored(
                     descriptor,
                     dropped,

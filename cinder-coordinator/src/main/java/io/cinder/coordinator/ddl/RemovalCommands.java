@@ -1,5 +1,6 @@
 package io.cinder.coordinator.ddl;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
@@ -95,8 +96,10 @@ public record RemovalCommands(
         }
         var removal = new RowRemoval(transactions.getClosedIds(table.getId()), command.predicate());
         removals.checkCapacity(table, removal);
-        if (label != null) {
-            labels.addLabel(table, label, transactions.allocateClosedId(databaseId, label), command.fingerprint(), 0);
+        // The allocation can refuse the label, so it precedes every write.
+ TransactionId transactionId = label == null ? null : transactions.allocateClosedId(databaseId, label);
+ if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3) { catalog.countDelete(table); }
+ if (label != null) { labels.addLabel(table, label, requireNonNull(transactionId), command.fingerprint(), 0);
         }
         removals.addRemoval(table, removal);
     }

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.fileload;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -102,25 +103,41 @@ public final class FileLoadCommands {
                         .filter(job -> job.getRevision() == command.revision())
                         .ifPresent(_ -> committer.commitTransaction(command.commit())));
         committer.addCondition((transaction, _) -> jobs.findJob(transaction.id())
-                .flatMap(job -> findOverwriteConflict(catalog, job).or(() -> findPreparedConflict(job))));
+                .flatMap(job -> findOverwriteConflict(job)
+ .or(() -> store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? findRemovalConflict(job) : Optional.empty())
+ .or(() -> findPreparedConflict(job))));
+ jobs.setConflictCheck(job -> findOverwriteConflict(job).or(() -> findRemovalConflict(job)));
         authorizer.addRevocationListener(this::cancelUnauthorizedJobs);
     }
 
     /// Returns why an overwrite would discard rows that its client has not seen.
-    static Optional<String> findOverwriteConflict(CatalogState catalog, FileLoadJob job) {
+    private Optional<String> findOverwriteConflict(FileLoadJob job) {
         FileLoadSpec.Overwrite overwrite = job.getSpec().overwrite();
         if (overwrite == null) {
             return Optional.empty();
         }
-        long snapshot = overwrite.unchangedSinceIndex() == 0
-                ? job.getDefinition().submission().logIndex()
-                : overwrite.unchangedSinceIndex();
+        long snapshot = getOverwriteSnapshot(job, overwrite);
         return streamOverwrittenPartitions(catalog, job, overwrite)
                 .filter(partition -> partition.getLastCommitIndex() > snapshot)
                 .findFirst()
                 .map(partition ->
                         "A partition to overwrite received a commit at snapshot %d, after snapshot %d; set overwrite_force=true to discard those rows too"
                                 .formatted(partition.getLastCommitIndex(), snapshot));
+    }
+
+    private Optional<String> findRemovalConflict(FileLoadJob job) {
+        FileLoadSpec.Overwrite overwrite = job.getSpec().overwrite();
+        if (overwrite == null || overwrite.unchangedSinceIndex() == FileLoadSpec.Overwrite.FORCED) {
+            return Optional.empty();
+        }
+        long snapshot = getOverwriteSnapshot(job, overwrite);
+        return catalog.findTable(job.getDefinition().table().id())
+            .flatMap(table -> committer.getOverwrites().findRemovalConflict(table, snapshot, overwrite.partitionKeys()::contains))
+            .map(conflict -> "%s, after snapshot %d; set overwrite_force=true to overwrite regardless".formatted(conflict, snapshot));
+    }
+
+    private static long getOverwriteSnapshot(FileLoadJob job, FileLoadSpec.Overwrite overwrite) {
+        return overwrite.unchangedSinceIndex() == 0 ? job.getDefinition().submission().logIndex() : overwrite.unchangedSinceIndex();
     }
 
     private Optional<String> findPreparedConflict(FileLoadJob job) {

@@ -70,7 +70,7 @@ final class FileLoadDriver extends JobDriver {
                 context.catalog().findTable(job.getDefinition().table().id());
         Optional<String> abortReason = table.isEmpty()
                 ? Optional.of("The table was dropped during the load")
-                : job.findInputError().or(() -> FileLoadCommands.findOverwriteConflict(context.catalog(), job));
+                : job.findInputError().or(() -> jobs.findConflict(job));
         queuedSplitIndexes.clear();
         if (abortReason.isPresent()) {
             abortJob(abortReason.get());

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.fileload;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.coordinator.catalog.PartitionState;
@@ -44,6 +45,7 @@ public final class FileLoadJobs {
     private final StoredMap<FileLoadStatus> storedStatuses;
     private final Map<TransactionId, FileLoadJob> runningJobs = new TreeMap<>();
     private final NavigableMap<TransactionId, FileLoadStatus> endedJobs = new TreeMap<>();
+ private Function<FileLoadJob, Optional<String>> conflictCheck = _ -> Optional.empty();
 
     public FileLoadJobs(
             StateStore store,
@@ -83,7 +85,12 @@ public final class FileLoadJobs {
         return Optional.ofNullable(runningJobs.get(jobId));
     }
 
-    void addJob(FileLoadJob.Definition definition) {
+    void setConflictCheck(Function<FileLoadJob, Optional<String>> conflictCheck) { this.conflictCheck = conflictCheck; }
+
+ /// Returns why the leader must cancel `job` instead of proposing its commit.
+ Optional<String> findConflict(FileLoadJob job) { return conflictCheck.apply(job); }
+
+ void addJob(FileLoadJob.Definition definition) {
         storedDefinitions.putValue(definition.id().value(), definition);
         runningJobs.put(definition.id(), new FileLoadJob(definition));
     }

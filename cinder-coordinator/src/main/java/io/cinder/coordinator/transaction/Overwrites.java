@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -66,19 +67,14 @@ public final class Overwrites implements CommitCondition {
         }
         TableState table = catalog.getTable(commit.tableId());
         long snapshot = overwrite.unchangedSinceIndex();
-        if (table.isRenamedAfter(snapshot)
-                || Math.max(table.getHistoryStartIndex(), removals.getLastRemovalIndex(table.getId(), Long.MAX_VALUE))
-                        > snapshot) {
-            return Optional.of("The table was renamed, or had rows removed or recovered, during the overwrite");
+        if (table.isRenamedAfter(snapshot)) {
+            return Optional.of("The table was renamed during the overwrite");
         }
         Set<Long> writtenKeys = readStagedPartitions(transaction).keySet();
-        if (recycleBin
-                .streamPartitionsRecycledAfter(table.getId(), snapshot)
-                .map(PartitionState::getKey)
-                .anyMatch(key -> overwrite.scope() == Overwrite.Scope.TABLE
-                        || writtenKeys.contains(key)
-                        || overwrite.partitionKeys().contains(key))) {
-            return Optional.of("A partition was dropped, truncated or replaced during its overwrite");
+        Optional<String> removalConflict = findRemovalConflict(table, snapshot, key -> overwrite.scope() == Overwrite.Scope.TABLE
+                        || writtenKeys.contains(key) || overwrite.partitionKeys().contains(key));
+        if (removalConflict.isPresent()) {
+            return removalConflict;
         }
         List<PartitionState> replaced = listReplacedPartitions(table, overwrite, writtenKeys);
         if (replaced.stream().anyMatch(partition -> partition.getLastCommitIndex() > snapshot)) {
@@ -86,6 +82,15 @@ public final class Overwrites implements CommitCondition {
                     "A load committed to a partition during its overwrite, which would discard those rows; pause the loads, or use DELETE");
         }
         return conflicts.findPreparedConflict(replaced);
+    }
+
+    /// Describes a removal or recovery after `snapshot` that an overwrite of the partitions in `replacesKey` may undo.
+    public Optional<String> findRemovalConflict(TableState table, long snapshot, Predicate<Long> replacesKey) {
+        if (Math.max(table.getHistoryStartIndex(), removals.getLastRemovalIndex(table.getId(), Long.MAX_VALUE)) > snapshot) {
+            return Optional.of("The table had rows removed or recovered during the overwrite");
+        }
+        return recycleBin.streamPartitionsRecycledAfter(table.getId(), snapshot).map(PartitionState::getKey).filter(replacesKey).findAny()
+            .map(_ -> "A partition was dropped, truncated or replaced during its overwrite");
     }
 
     /// Returns the staged partition of each key, and creates the missing ones.

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelTable;
@@ -61,7 +62,9 @@ public final class TransactionCommitter {
         conditions.add(condition);
     }
 
-    /// Applies `commit`. A command that commits rows together with its own state calls this from its handler.
+    public Overwrites getOverwrites() { return overwrites; }
+
+/// Applies `commit`. A command that commits rows together with its own state calls this from its handler.
     public CommitTransaction.Response commitTransaction(CommitTransaction commit) {
         Optional<OpenTransaction> open = transactions.findTransaction(commit.transactionId());
         if (open.isEmpty()) {
@@ -99,11 +102,16 @@ public final class TransactionCommitter {
         if (label != null) {
             labels.addLoad(table, label, commit);
         }
-        transactions.closeTransaction(
+        long removalCount = table.getRemovalCount();
+ transactions.closeTransaction(
                 transaction,
                 new TransactionRecord.Committed(
                         store.getStamp().epochMillis(), store.getLogIndex(), commit.counters()));
-        transactions
+        // A file load replaces its partitions as its transaction closes, which removes none of its own rows.
+ if (label != null && table.getRemovalCount() > removalCount && store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+   labels.setRemovalCount(table, label, transaction.id(), table.getRemovalCount());
+ }
+ transactions
                 .copyAttempts(transaction.databaseId(), label)
                 .forEach(loser -> abortLoser(loser, transaction.id()));
     }

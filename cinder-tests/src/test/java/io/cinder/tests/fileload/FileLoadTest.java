@@ -1,5 +1,6 @@
 package io.cinder.tests.fileload;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,7 +41,8 @@ class FileLoadTest {
             CREATE TABLE sales (id BIGINT NOT NULL, sold_on DATE NOT NULL, note VARCHAR(32))
             DUPLICATE KEY (id) PARTITION BY date_trunc('day', sold_on) DISTRIBUTED BY HASH (id) BUCKETS 4""";
 
-    private static final String TOTALS = "SELECT COUNT(*), SUM(id) FROM sales";
+    private static final String OVERWRITE_DAY = "LOAD LABEL nightly (DATA INFILE ('DIRECTORY/day.csv') INTO TABLE sales PARTITION (p20270101)) PROPERTIES ('overwrite' = 'true'%s)";
+ private static final String TOTALS = "SELECT COUNT(*), SUM(id) FROM sales";
 
     private final TestCluster cluster;
     private final String database;
@@ -212,6 +214,31 @@ class FileLoadTest {
         assertThat(runJob(statement).details().path("RemovedRows").asInt()).isEqualTo(3);
         cluster.getClient().pushBatch(Push.ofText(database, "sales", "new", "1000,2027-01-01,\n"));
         assertThat(cluster.queryRows(database, TOTALS)).containsExactly("3|1108");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM sales WHERE id = 2", "TRUNCATE TABLE sales"})
+    void cancelsOverwriteThatWouldUndoARemoval(String removal) throws IOException {
+        String rows = "1,2027-01-01,\n2,2027-01-01,\n";
+        cluster.getClient().pushBatch(Push.ofText(database, "sales", "old", rows));
+        writeFile("day.csv", rows);
+        long snapshot = cluster.getClient().executeQuery(database, TOTALS).snapshot();
+        cluster.getClient().executeStatement(database, removal);
+
+        assertThat(runJob(OVERWRITE_DAY.formatted(", 'overwrite_snapshot' = " + snapshot)).errorMessage()).contains("overwrite_force");
+        assertThat(runJob(OVERWRITE_DAY.formatted(", 'overwrite_force' = 'true'")).state()).isEqualTo("FINISHED");
+    }
+
+    @Test
+    void reportsOnlyLaterRemovalsToARepeatedOverwrite() throws IOException {
+        cluster.getClient().pushBatch(Push.ofText(database, "sales", "old", "1,2027-01-01,\n"));
+        writeFile("day.csv", "2,2027-01-01,\n");
+        String statement = OVERWRITE_DAY.formatted("").replace("DIRECTORY", "file://" + directory);
+        runJob(statement);
+
+        assertThat(cluster.getClient().executeStatement(database, statement).toString()).contains("dataRemoved=false");
+ cluster.getClient().executeStatement(database, "DELETE FROM sales WHERE id = 2");
+ assertThat(cluster.getClient().executeStatement(database, statement).toString()).contains("dataRemoved=true");
     }
 
     @Test
