@@ -70,6 +70,11 @@ public record InputOptions(
         return reader.findUnreadNames();
     }
 
+    /// Unlike the `columns` option, this keeps the `hiddenFieldNames`.
+    public InputOptions withFieldNames(List<String> names) {
+        return new InputOptions(format, compression, encoding, encodingDeclared, csvSyntax, trimSpaceDeclared, skipEmptyRows, skippedLineCount, headerLineCount, names, hiddenFieldNames, assignments, precedingFilter, where, partitionNames, jsonPaths, jsonRoot, skipSimilarKeys, skipUnknownKeys, valueSyntax, timeZone);
+    }
+
     public boolean hasExpressions() {
         return !assignments.isEmpty() || precedingFilter != null || where != null;
     }

@@ -79,19 +79,22 @@ public final class EventEncoder {
                         "The table had the columns %s when the job was created; name the fields of the remaining records with ALTER ROUTINE LOAD ... COLUMNS (...), and resume"
                                 .formatted(columnNames));
             }
-            Map<String, String> properties = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-            properties.putAll(spec.properties());
-            properties.put("columns", formatColumnsOption(columnNames, options.assignments()));
-            options = InputOptions.parse(properties, InputDialect.NATIVE);
+            options = options.withFieldNames(columnNames.stream()
+                .filter(name -> ORIGIN_COLUMNS.stream().map(Column::name).noneMatch(name::equalsIgnoreCase)).toList());
         }
-        return RowMapping.create(options, table, ORIGIN_COLUMNS, currentTime);
+        RowMapping mapping = RowMapping.create(options, table, ORIGIN_COLUMNS, currentTime);
+        checkFieldTypes(mapping, columnNames);
+        return mapping;
     }
 
-    private static String formatColumnsOption(List<String> columnNames, List<String> assignments) {
-        Stream<String> fields = columnNames.stream()
-                .filter(name -> ORIGIN_COLUMNS.stream().map(Column::name).noneMatch(name::equalsIgnoreCase))
-                .map(SqlText::quoteIdentifier);
-        return Stream.concat(fields, assignments.stream()).collect(Collectors.joining(","));
+    /// The field of a dropped column loses that column's type, which changes the results of expressions.
+    private static void checkFieldTypes(RowMapping mapping, List<String> columnNames) {
+        for (Column field : mapping.getInputPlan().getColumns()) {
+            if (mapping.getSchema().findColumn(field.name()).isEmpty() && columnNames.stream().anyMatch(field.name()::equalsIgnoreCase)) {
+                throw new CinderException(ErrorCode.INVALID_OPTION,
+                    "An expression reads the field '%s', whose column was dropped; give the field another name with ALTER ROUTINE LOAD ... COLUMNS (...), CAST it in each expression, and resume".formatted(field.name()));
+            }
+        }
     }
 
     /// @param allowsSkipping if false, `batch` is cut before its first invalid record, so that the job stops just
