@@ -72,7 +72,28 @@ public record InputOptions(
 
     /// Unlike the `columns` option, this keeps the `hiddenFieldNames`.
     public InputOptions withFieldNames(List<String> names) {
-        return new InputOptions(format, compression, encoding, encodingDeclared, csvSyntax, trimSpaceDeclared, skipEmptyRows, skippedLineCount, headerLineCount, names, hiddenFieldNames, assignments, precedingFilter, where, partitionNames, jsonPaths, jsonRoot, skipSimilarKeys, skipUnknownKeys, valueSyntax, timeZone);
+        return new InputOptions(
+                format,
+                compression,
+                encoding,
+                encodingDeclared,
+                csvSyntax,
+                trimSpaceDeclared,
+                skipEmptyRows,
+                skippedLineCount,
+                headerLineCount,
+                names,
+                hiddenFieldNames,
+                assignments,
+                precedingFilter,
+                where,
+                partitionNames,
+                jsonPaths,
+                jsonRoot,
+                skipSimilarKeys,
+                skipUnknownKeys,
+                valueSyntax,
+                timeZone);
     }
 
     public boolean hasExpressions() {

@@ -244,11 +244,11 @@ public final class CatalogState {
     }
 
     /// Makes the earlier labels of `table` report removed data.
- public void countDelete(TableState table) {
- updateTable(table, table.getStored().countDelete());
- }
+    public void countDelete(TableState table) {
+        updateTable(table, table.getStored().countDelete());
+    }
 
- public void markTablePurged(TableState table) {
+    public void markTablePurged(TableState table) {
         updateTable(table, table.getStored().withPurgeIndex(store.getLogIndex()));
         advanceVersion();
     }

@@ -73,10 +73,10 @@ public final class TableState {
         }
 
         Stored countDelete() {
- return countRemoval(lastRecyclingIndex, /* keepsHistory= */ true);
- }
+            return countRemoval(lastRecyclingIndex, /* keepsHistory= */ true);
+        }
 
- Stored endHistoryBefore(long logIndex) {
+        Stored endHistoryBefore(long logIndex) {
             return new Stored(
                     descriptor,
                     dropped,

@@ -1,6 +1,7 @@
 package io.cinder.coordinator.ddl;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
@@ -97,9 +98,12 @@ public record RemovalCommands(
         var removal = new RowRemoval(transactions.getClosedIds(table.getId()), command.predicate());
         removals.checkCapacity(table, removal);
         // The allocation can refuse the label, so it precedes every write.
- TransactionId transactionId = label == null ? null : transactions.allocateClosedId(databaseId, label);
- if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3) { catalog.countDelete(table); }
- if (label != null) { labels.addLabel(table, label, requireNonNull(transactionId), command.fingerprint(), 0);
+        TransactionId transactionId = label == null ? null : transactions.allocateClosedId(databaseId, label);
+        if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+            catalog.countDelete(table);
+        }
+        if (label != null) {
+            labels.addLabel(table, label, requireNonNull(transactionId), command.fingerprint(), 0);
         }
         removals.addRemoval(table, removal);
     }

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.fileload;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -21,6 +20,7 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
 import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -104,9 +104,11 @@ public final class FileLoadCommands {
                         .ifPresent(_ -> committer.commitTransaction(command.commit())));
         committer.addCondition((transaction, _) -> jobs.findJob(transaction.id())
                 .flatMap(job -> findOverwriteConflict(job)
- .or(() -> store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? findRemovalConflict(job) : Optional.empty())
- .or(() -> findPreparedConflict(job))));
- jobs.setConflictCheck(job -> findOverwriteConflict(job).or(() -> findRemovalConflict(job)));
+                        .or(() -> store.getFeatureLevel() >= FeatureLevel.LEVEL_3
+                                ? findRemovalConflict(job)
+                                : Optional.empty())
+                        .or(() -> findPreparedConflict(job))));
+        jobs.setConflictCheck(job -> findOverwriteConflict(job).or(() -> findRemovalConflict(job)));
         authorizer.addRevocationListener(this::cancelUnauthorizedJobs);
     }
 
@@ -132,12 +134,17 @@ public final class FileLoadCommands {
         }
         long snapshot = getOverwriteSnapshot(job, overwrite);
         return catalog.findTable(job.getDefinition().table().id())
-            .flatMap(table -> committer.getOverwrites().findRemovalConflict(table, snapshot, overwrite.partitionKeys()::contains))
-            .map(conflict -> "%s, after snapshot %d; set overwrite_force=true to overwrite regardless".formatted(conflict, snapshot));
+                .flatMap(table -> committer
+                        .getOverwrites()
+                        .findRemovalConflict(table, snapshot, overwrite.partitionKeys()::contains))
+                .map(conflict -> "%s, after snapshot %d; set overwrite_force=true to overwrite regardless"
+                        .formatted(conflict, snapshot));
     }
 
     private static long getOverwriteSnapshot(FileLoadJob job, FileLoadSpec.Overwrite overwrite) {
-        return overwrite.unchangedSinceIndex() == 0 ? job.getDefinition().submission().logIndex() : overwrite.unchangedSinceIndex();
+        return overwrite.unchangedSinceIndex() == 0
+                ? job.getDefinition().submission().logIndex()
+                : overwrite.unchangedSinceIndex();
     }
 
     private Optional<String> findPreparedConflict(FileLoadJob job) {

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.fileload;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.coordinator.catalog.PartitionState;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// The running jobs and the statuses of ended ones. A job ends when its transaction closes, for any reason.
@@ -45,7 +45,7 @@ public final class FileLoadJobs {
     private final StoredMap<FileLoadStatus> storedStatuses;
     private final Map<TransactionId, FileLoadJob> runningJobs = new TreeMap<>();
     private final NavigableMap<TransactionId, FileLoadStatus> endedJobs = new TreeMap<>();
- private Function<FileLoadJob, Optional<String>> conflictCheck = _ -> Optional.empty();
+    private Function<FileLoadJob, Optional<String>> conflictCheck = _ -> Optional.empty();
 
     public FileLoadJobs(
             StateStore store,
@@ -85,12 +85,16 @@ public final class FileLoadJobs {
         return Optional.ofNullable(runningJobs.get(jobId));
     }
 
-    void setConflictCheck(Function<FileLoadJob, Optional<String>> conflictCheck) { this.conflictCheck = conflictCheck; }
+    void setConflictCheck(Function<FileLoadJob, Optional<String>> conflictCheck) {
+        this.conflictCheck = conflictCheck;
+    }
 
- /// Returns why the leader must cancel `job` instead of proposing its commit.
- Optional<String> findConflict(FileLoadJob job) { return conflictCheck.apply(job); }
+    /// Returns why the leader must cancel `job` instead of proposing its commit.
+    Optional<String> findConflict(FileLoadJob job) {
+        return conflictCheck.apply(job);
+    }
 
- void addJob(FileLoadJob.Definition definition) {
+    void addJob(FileLoadJob.Definition definition) {
         storedDefinitions.putValue(definition.id().value(), definition);
         runningJobs.put(definition.id(), new FileLoadJob(definition));
     }

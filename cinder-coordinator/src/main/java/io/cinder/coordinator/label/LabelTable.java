@@ -165,11 +165,11 @@ public final class LabelTable {
 
     /// Tells later duplicates of this commit that its rows are removed.
     public void markReverted(TableState table, Label label, TransactionId transactionId) {
- setRemovalCount(table, label, transactionId, REVERTED_REMOVAL_COUNT);
- }
+        setRemovalCount(table, label, transactionId, REVERTED_REMOVAL_COUNT);
+    }
 
- /// Duplicates of this commit report removed data once the table's count exceeds `removalCount`.
- public void setRemovalCount(TableState table, Label label, TransactionId transactionId, long removalCount) {
+    /// Duplicates of this commit report removed data once the table's count exceeds `removalCount`.
+    public void setRemovalCount(TableState table, Label label, TransactionId transactionId, long removalCount) {
         for (DatabaseId keyId : backups.getKeyDatabaseIds(table.getDescriptor().databaseId())) {
             byte[] key = computeKey(keyId, label);
             var commits = new ArrayList<>(readCommits(key));

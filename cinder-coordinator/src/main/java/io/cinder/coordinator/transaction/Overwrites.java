@@ -1,6 +1,5 @@
 package io.cinder.coordinator.transaction;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// The transactions with an [Overwrite]. They write to staged partitions, which replace the table's in their commit.
@@ -71,8 +71,12 @@ public final class Overwrites implements CommitCondition {
             return Optional.of("The table was renamed during the overwrite");
         }
         Set<Long> writtenKeys = readStagedPartitions(transaction).keySet();
-        Optional<String> removalConflict = findRemovalConflict(table, snapshot, key -> overwrite.scope() == Overwrite.Scope.TABLE
-                        || writtenKeys.contains(key) || overwrite.partitionKeys().contains(key));
+        Optional<String> removalConflict = findRemovalConflict(
+                table,
+                snapshot,
+                key -> overwrite.scope() == Overwrite.Scope.TABLE
+                        || writtenKeys.contains(key)
+                        || overwrite.partitionKeys().contains(key));
         if (removalConflict.isPresent()) {
             return removalConflict;
         }
@@ -86,11 +90,16 @@ public final class Overwrites implements CommitCondition {
 
     /// Describes a removal or recovery after `snapshot` that an overwrite of the partitions in `replacesKey` may undo.
     public Optional<String> findRemovalConflict(TableState table, long snapshot, Predicate<Long> replacesKey) {
-        if (Math.max(table.getHistoryStartIndex(), removals.getLastRemovalIndex(table.getId(), Long.MAX_VALUE)) > snapshot) {
+        if (Math.max(table.getHistoryStartIndex(), removals.getLastRemovalIndex(table.getId(), Long.MAX_VALUE))
+                > snapshot) {
             return Optional.of("The table had rows removed or recovered during the overwrite");
         }
-        return recycleBin.streamPartitionsRecycledAfter(table.getId(), snapshot).map(PartitionState::getKey).filter(replacesKey).findAny()
-            .map(_ -> "A partition was dropped, truncated or replaced during its overwrite");
+        return recycleBin
+                .streamPartitionsRecycledAfter(table.getId(), snapshot)
+                .map(PartitionState::getKey)
+                .filter(replacesKey)
+                .findAny()
+                .map(_ -> "A partition was dropped, truncated or replaced during its overwrite");
     }
 
     /// Returns the staged partition of each key, and creates the missing ones.

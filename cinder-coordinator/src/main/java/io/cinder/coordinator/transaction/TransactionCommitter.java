@@ -1,6 +1,5 @@
 package io.cinder.coordinator.transaction;
 
-import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelTable;
@@ -11,6 +10,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
@@ -62,9 +62,11 @@ public final class TransactionCommitter {
         conditions.add(condition);
     }
 
-    public Overwrites getOverwrites() { return overwrites; }
+    public Overwrites getOverwrites() {
+        return overwrites;
+    }
 
-/// Applies `commit`. A command that commits rows together with its own state calls this from its handler.
+    /// Applies `commit`. A command that commits rows together with its own state calls this from its handler.
     public CommitTransaction.Response commitTransaction(CommitTransaction commit) {
         Optional<OpenTransaction> open = transactions.findTransaction(commit.transactionId());
         if (open.isEmpty()) {
@@ -103,15 +105,17 @@ public final class TransactionCommitter {
             labels.addLoad(table, label, commit);
         }
         long removalCount = table.getRemovalCount();
- transactions.closeTransaction(
+        transactions.closeTransaction(
                 transaction,
                 new TransactionRecord.Committed(
                         store.getStamp().epochMillis(), store.getLogIndex(), commit.counters()));
         // A file load replaces its partitions as its transaction closes, which removes none of its own rows.
- if (label != null && table.getRemovalCount() > removalCount && store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
-   labels.setRemovalCount(table, label, transaction.id(), table.getRemovalCount());
- }
- transactions
+        if (label != null
+                && table.getRemovalCount() > removalCount
+                && store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+            labels.setRemovalCount(table, label, transaction.id(), table.getRemovalCount());
+        }
+        transactions
                 .copyAttempts(transaction.databaseId(), label)
                 .forEach(loser -> abortLoser(loser, transaction.id()));
     }

@@ -20,16 +20,11 @@ import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.LoadCounters;
-import io.cinder.sql.statement.SqlText;
 import io.cinder.storage.segment.EncodedSegment;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Turns one batch of records into segments, on a worker.
@@ -80,7 +75,8 @@ public final class EventEncoder {
                                 .formatted(columnNames));
             }
             options = options.withFieldNames(columnNames.stream()
-                .filter(name -> ORIGIN_COLUMNS.stream().map(Column::name).noneMatch(name::equalsIgnoreCase)).toList());
+                    .filter(name -> ORIGIN_COLUMNS.stream().map(Column::name).noneMatch(name::equalsIgnoreCase))
+                    .toList());
         }
         RowMapping mapping = RowMapping.create(options, table, ORIGIN_COLUMNS, currentTime);
         checkFieldTypes(mapping, columnNames);
@@ -90,9 +86,12 @@ public final class EventEncoder {
     /// The field of a dropped column loses that column's type, which changes the results of expressions.
     private static void checkFieldTypes(RowMapping mapping, List<String> columnNames) {
         for (Column field : mapping.getInputPlan().getColumns()) {
-            if (mapping.getSchema().findColumn(field.name()).isEmpty() && columnNames.stream().anyMatch(field.name()::equalsIgnoreCase)) {
-                throw new CinderException(ErrorCode.INVALID_OPTION,
-                    "An expression reads the field '%s', whose column was dropped; give the field another name with ALTER ROUTINE LOAD ... COLUMNS (...), CAST it in each expression, and resume".formatted(field.name()));
+            if (mapping.getSchema().findColumn(field.name()).isEmpty()
+                    && columnNames.stream().anyMatch(field.name()::equalsIgnoreCase)) {
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "An expression reads the field '%s', whose column was dropped; give the field another name with ALTER ROUTINE LOAD ... COLUMNS (...), CAST it in each expression, and resume"
+                                .formatted(field.name()));
             }
         }
     }

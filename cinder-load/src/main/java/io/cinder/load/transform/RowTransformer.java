@@ -85,8 +85,11 @@ public final class RowTransformer {
                 parseNumbers(index);
             }
         }
+        plan.assignments().subList(0, plan.conversionCount()).forEach(this::applyAssignment);
         applyFilter(plan.precedingFilter());
-        plan.assignments().forEach(this::applyAssignment);
+        plan.assignments()
+                .subList(plan.conversionCount(), plan.assignments().size())
+                .forEach(this::applyAssignment);
         applyFilter(plan.filter());
         if (partitionFilter != null) {
             ColumnBatch tableRows = selectTableColumns();

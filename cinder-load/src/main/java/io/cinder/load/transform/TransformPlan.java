@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 /// Expressions read a batch of the `parsedColumns`, then the `extraColumns`, then the results of earlier
 /// `assignments`.
 ///
+/// @param conversionCount how many of the first `assignments` convert the text of an extra column to its table
+///     column's type; they run before `precedingFilter`
 /// @param outputIndexes the position of each table column in that batch
 record TransformPlan(
         List<Column> parsedColumns,
         List<Column> extraColumns,
         @Nullable Expression precedingFilter,
         List<Assignment> assignments,
+        int conversionCount,
         @Nullable Expression filter,
         List<Integer> outputIndexes) {
     record Assignment(Column target, Expression expression) {}
@@ -38,6 +41,7 @@ record TransformPlan(
                 List.of(),
                 null,
                 List.of(),
+                0,
                 null,
                 IntStream.range(0, columns.size()).boxed().toList());
     }

@@ -42,6 +42,7 @@ final class TransformPlanner {
     private final Set<String> assignedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final Set<String> mentionedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final List<Column> extraColumns;
+    private int conversionCount;
 
     TransformPlanner(InputOptions options, TableSchema schema, List<Column> availableColumns, ExpressionBinder binder) {
         this.options = options;
@@ -56,6 +57,9 @@ final class TransformPlanner {
         for (Column column : availableColumns) {
             if (schema.findColumn(column.name()).isPresent() && !assignedNames.contains(column.name())) {
                 addAssignment(column.name(), SqlText.quoteIdentifier(column.name()));
+                if (column.type().equals(DataType.STRING)) {
+                    assignmentTexts.add(conversionCount++, assignmentTexts.removeLast());
+                }
             }
         }
         Stream.concat(
@@ -125,11 +129,18 @@ final class TransformPlanner {
         for (Column column : Iterables.concat(parsedColumns, extraColumns)) {
             scope.put(column.name(), new Expression.Reference(columnCount++, column.type()));
         }
+        List<TransformPlan.Assignment> assignments = new ArrayList<>();
+        for (AssignmentText text : assignmentTexts.subList(0, conversionCount)) {
+            assignments.add(
+                    new TransformPlan.Assignment(text.target(), bindExpression("columns", text.expression(), scope)));
+            scope.put(
+                    text.target().name(),
+                    new Expression.Reference(columnCount++, text.target().type()));
+        }
         Expression precedingFilter = bindCondition("preceding_filter", options.precedingFilter(), scope);
         // If a name is both a field and a target, assignments see the field, and the filter sees the result.
         Map<String, Expression.Reference> results = new LinkedHashMap<>();
-        List<TransformPlan.Assignment> assignments = new ArrayList<>();
-        for (AssignmentText text : assignmentTexts) {
+        for (AssignmentText text : assignmentTexts.subList(conversionCount, assignmentTexts.size())) {
             assignments.add(
                     new TransformPlan.Assignment(text.target(), bindExpression("columns", text.expression(), scope)));
             var result = new Expression.Reference(columnCount++, text.target().type());
@@ -142,6 +153,7 @@ final class TransformPlanner {
                 extraColumns,
                 precedingFilter,
                 assignments,
+                conversionCount,
                 bindCondition("where", options.where(), scope),
                 schema.columns().stream()
                         .map(column -> requireNonNull(scope.get(column.name())).columnIndex())

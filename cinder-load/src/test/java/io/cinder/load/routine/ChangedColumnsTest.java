@@ -13,22 +13,35 @@ import io.cinder.format.InputPlan;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ChangedColumnsTest {
-    private static final TableDefinition TABLE = new TableDefinition("items",
-            new TableSchema(1, List.of(new Column(0, "id", DataType.INT, false), new Column(1, "note", DataType.STRING, true)), List.of(0), List.of(0), 1, null), 1, Map.of());
+    private static final TableDefinition TABLE = new TableDefinition(
+            "items",
+            new TableSchema(
+                    1,
+                    List.of(new Column(0, "id", DataType.INT, false), new Column(1, "note", DataType.STRING, true)),
+                    List.of(0),
+                    List.of(0),
+                    1,
+                    null),
+            1,
+            Map.of());
 
     @Test
     void refusesExpressionOnTheFieldOfADroppedColumn() {
         List<String> columnNames = List.of("id", "note", "sold_on");
 
-        assertThatThrownBy(() -> createPlan(columnNames, Map.of("where", "sold_on < '2027-02-01'"))).hasMessageContainingAll("'sold_on'", "dropped");
-        assertThat(createPlan(columnNames, Map.of("columns", "id, note, sold", "where", "CAST(sold AS DATE) < '2027-02-01'")).getColumns()).hasSize(3);
+        assertThatThrownBy(() -> createPlan(columnNames, Map.of("where", "sold_on < '2027-02-01'")))
+                .hasMessageContainingAll("'sold_on'", "dropped");
+        assertThat(createPlan(
+                                columnNames,
+                                Map.of("columns", "id, note, sold", "where", "CAST(sold AS DATE) < '2027-02-01'"))
+                        .getColumns())
+                .hasSize(3);
     }
 
     @Test
@@ -38,12 +51,15 @@ class ChangedColumnsTest {
         batch.addEvent(new EventBatch.Event(0, 0, 0, 0), UTF_8.encode("7,0"));
         ColumnBatch rows = plan.createBatch();
 
-        assertThat(batch.parseValues(0, 1, new ChunkParser(), plan, rows).rejectedRows()).isEmpty();
+        assertThat(batch.parseValues(0, 1, new ChunkParser(), plan, rows).rejectedRows())
+                .isEmpty();
         assertThat(rows.getRow(0)).containsExactly(7L, null);
     }
 
     private static InputPlan createPlan(List<String> columnNames, Map<String, String> properties) {
-        var spec = new RoutineLoadSpec("topic", "", List.of(), 1, new RoutineLoadSpec.ErrorTolerance(0, 0, 1), properties, Map.of());
-        return EventEncoder.createMapping(spec, columnNames, TABLE, Instant.EPOCH).getInputPlan();
+        var spec = new RoutineLoadSpec(
+                "topic", "", List.of(), 1, new RoutineLoadSpec.ErrorTolerance(0, 0, 1), properties, Map.of());
+        return EventEncoder.createMapping(spec, columnNames, TABLE, Instant.EPOCH)
+                .getInputPlan();
     }
 }

@@ -1,6 +1,5 @@
 package io.cinder.tests.fileload;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class FileLoadTest {
@@ -41,8 +41,9 @@ class FileLoadTest {
             CREATE TABLE sales (id BIGINT NOT NULL, sold_on DATE NOT NULL, note VARCHAR(32))
             DUPLICATE KEY (id) PARTITION BY date_trunc('day', sold_on) DISTRIBUTED BY HASH (id) BUCKETS 4""";
 
-    private static final String OVERWRITE_DAY = "LOAD LABEL nightly (DATA INFILE ('DIRECTORY/day.csv') INTO TABLE sales PARTITION (p20270101)) PROPERTIES ('overwrite' = 'true'%s)";
- private static final String TOTALS = "SELECT COUNT(*), SUM(id) FROM sales";
+    private static final String OVERWRITE_DAY =
+            "LOAD LABEL nightly (DATA INFILE ('DIRECTORY/day.csv') INTO TABLE sales PARTITION (p20270101)) PROPERTIES ('overwrite' = 'true'%s)";
+    private static final String TOTALS = "SELECT COUNT(*), SUM(id) FROM sales";
 
     private final TestCluster cluster;
     private final String database;
@@ -225,8 +226,12 @@ class FileLoadTest {
         long snapshot = cluster.getClient().executeQuery(database, TOTALS).snapshot();
         cluster.getClient().executeStatement(database, removal);
 
-        assertThat(runJob(OVERWRITE_DAY.formatted(", 'overwrite_snapshot' = " + snapshot)).errorMessage()).contains("overwrite_force");
-        assertThat(runJob(OVERWRITE_DAY.formatted(", 'overwrite_force' = 'true'")).state()).isEqualTo("FINISHED");
+        assertThat(runJob(OVERWRITE_DAY.formatted(", 'overwrite_snapshot' = " + snapshot))
+                        .errorMessage())
+                .contains("overwrite_force");
+        assertThat(runJob(OVERWRITE_DAY.formatted(", 'overwrite_force' = 'true'"))
+                        .state())
+                .isEqualTo("FINISHED");
     }
 
     @Test
@@ -236,9 +241,11 @@ class FileLoadTest {
         String statement = OVERWRITE_DAY.formatted("").replace("DIRECTORY", "file://" + directory);
         runJob(statement);
 
-        assertThat(cluster.getClient().executeStatement(database, statement).toString()).contains("dataRemoved=false");
- cluster.getClient().executeStatement(database, "DELETE FROM sales WHERE id = 2");
- assertThat(cluster.getClient().executeStatement(database, statement).toString()).contains("dataRemoved=true");
+        assertThat(cluster.getClient().executeStatement(database, statement).toString())
+                .contains("dataRemoved=false");
+        cluster.getClient().executeStatement(database, "DELETE FROM sales WHERE id = 2");
+        assertThat(cluster.getClient().executeStatement(database, statement).toString())
+                .contains("dataRemoved=true");
     }
 
     @Test
