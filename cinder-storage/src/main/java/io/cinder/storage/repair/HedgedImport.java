@@ -1,5 +1,8 @@
 package io.cinder.storage.repair;
 
+import io.cinder.storage.segment.VersionSet;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
@@ -39,7 +42,8 @@ final class HedgedImport implements CopyControl {
     private final List<NodeId> unusedNodeIds;
     private final CompletableFuture<Long> result = new CompletableFuture<>();
     private final HedgedAttempts<Integer> attempts;
-    private FetchVersions request;
+    private final Set<NodeId> emptyNodeIds = new HashSet<>();
+private FetchVersions request;
     private CompletableFuture<Void> delay = CompletableFuture.completedFuture(null);
     private Future<?> awaitedResponse = delay;
     private @Nullable NodeId lastSourceId;
@@ -65,7 +69,11 @@ final class HedgedImport implements CopyControl {
     /// Returns the number of bytes installed, or 0 if no peer has any of the versions, once the limits allow more.
     CompletableFuture<Long> importVersions() {
         startAttempt();
-        return result.thenCompose(importedBytes -> delay.thenApply(_ -> importedBytes));
+        return result.thenCompose(importedBytes -> {
+if (importedBytes == 0 && emptyNodeIds.containsAll(replica.getPeerNodeIds())) {
+    replicas.unmaskLastCopies(replica, VersionSet.fromArray(request.versionRanges()));
+}
+return delay.thenApply(_ -> importedBytes); });
     }
 
     /// Raises the priority, because a read has started to wait.
@@ -132,11 +140,17 @@ final class HedgedImport implements CopyControl {
                 unusedNodeIds,
                 request,
                 request.urgent() ? PeerClient.URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY,
-                response -> !response.rowsets().isEmpty());
+                this::recordResponse);
         awaitedResponse = call;
         return call.thenCompose(response -> response.isEmpty() || result.isDone()
                 ? CompletableFuture.completedFuture(0L)
                 : importResponse(response.get(), purgeCheck));
+    }
+
+    /// Returns whether the peer has any of the versions.
+    private boolean recordResponse(FetchVersions.Response response) {
+        if (response.rowsets().isEmpty()) { emptyNodeIds.add(response.source().nodeId()); }
+        return !response.rowsets().isEmpty();
     }
 
     private CompletableFuture<Long> importResponse(FetchVersions.Response response, Runnable purgeCheck) {

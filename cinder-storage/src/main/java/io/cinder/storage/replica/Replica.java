@@ -208,6 +208,12 @@ public final class Replica {
         }
     }
 
+    /// Exchanges two rowsets with the same versions and segments.
+    void replaceRowset(Rowset rowset, Rowset replacement) {
+        removeRowsets(rowset::equals);
+        addRowset(replacement);
+    }
+
     void maskRowsets(Predicate<Rowset> filter) {
         removeRowsets(filter).forEach(maskedRowsets::addEntry);
     }

@@ -1,5 +1,6 @@
 package io.cinder.storage.replica;
 
+import io.cinder.storage.segment.VersionSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.SortedMultiset;
@@ -219,7 +220,9 @@ public final class ReplicaStore {
     /// Turns the versions of a corrupt rowset into a gap, which repair fills.
     ///
     /// A tablet's only replica keeps the rowset: nothing can replace it, and its intact chunks remain readable.
-    public void maskCorruptRowset(Replica replica, Rowset rowset) {
+///
+/// @param isPermanent false for a read error; otherwise compaction skips the rowset from now on
+public void maskCorruptRowset(Replica replica, Rowset rowset, boolean isPermanent) {
         if (!replica.containsRowset(rowset)) {
             return;
         }
@@ -231,8 +234,18 @@ public final class ReplicaStore {
                 segments.getDisk(rowset).getName(),
                 rowset.getSegments().getFirst().getFile().getPath(),
                 replica.getPeerNodeIds());
-        if (!replica.getPeerNodeIds().isEmpty()) {
-            changeRowsets(replica, () -> replica.maskRowsets(rowset::equals));
+        Rowset corrupt = isPermanent ? rowset.withUnmergeable(true) : rowset;
+        changeRowsets(replica, () -> {
+            replica.replaceRowset(rowset, corrupt);
+            if (!replica.getPeerNodeIds().isEmpty()) { replica.maskRowsets(corrupt::equals); }
+        }); }
+
+    /// Serves the intact chunks of the corrupt rowsets among `versions` again, because no peer has those versions.
+    public void unmaskLastCopies(Replica replica, VersionSet versions) {
+        for (Rowset rowset : replica.listMaskedRowsets()) {
+            if (rowset.isUnmergeable() && isServable(rowset) && versions.containsAll(rowset.getVersions())) {
+                restoreRowset(replica, rowset);
+            }
         }
     }
 

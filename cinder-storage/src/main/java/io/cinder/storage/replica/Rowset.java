@@ -93,7 +93,7 @@ public final class Rowset implements SegmentHolder {
         return new Rowset(versions, loadTransactionId, segments, /* predatesPurge= */ true, isUnmergeable);
     }
 
-    /// Returns whether merging its segments would multiply their size, so that compaction skips them.
+    /// Returns whether merging its segments would fail or multiply their size, so that compaction skips them.
     public boolean isUnmergeable() {
         return isUnmergeable;
     }

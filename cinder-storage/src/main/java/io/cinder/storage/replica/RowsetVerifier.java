@@ -45,7 +45,7 @@ public final class RowsetVerifier {
         Futures.addCallback(verifyChecksums(selected), scheduler, _ -> onFinished.run(), failure -> {
             reportFailure("verify", replica, rowset, failure);
             if (!isStopped && TabletSnapshot.isDamage(failure) && replica.containsRowset(rowset)) {
-                replicas.maskCorruptRowset(replica, rowset);
+                replicas.maskCorruptRowset(replica, rowset, failure.getCode() == ErrorCode.CORRUPT_DATA);
                 if (failure.getCode() == ErrorCode.DISK_FAILURE) {
                     scheduleReread(replica, rowset, FIRST_REREAD_DELAY);
                 }
