@@ -1,12 +1,13 @@
 package io.cinder.storage;
 
-import io.cinder.storage.replica.TabletSnapshot;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.cinder.testkit.SimulatedDisk;
-import org.junit.jupiter.api.Test;
 import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class CorruptLastCopyTest {
     @Test

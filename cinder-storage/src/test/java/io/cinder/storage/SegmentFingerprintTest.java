@@ -26,10 +26,10 @@ class SegmentFingerprintTest {
         int chunkBytes = Segment.open(source)
                 .getChunkSizeBytes(0, FakeCoordinator.SCHEMA.columns().getFirst());
         for (int index = 0; index < chunkBytes; index++) {
-            segment.array()[index] ^= 1;
+            segment.put(index, (byte) (segment.get(index) ^ 1));
             assertThat(SegmentFingerprint.matchesFingerprint(source, coverage, fingerprint))
                     .isTrue();
-            segment.array()[index] ^= 1;
+            segment.put(index, (byte) (segment.get(index) ^ 1));
         }
     }
 }

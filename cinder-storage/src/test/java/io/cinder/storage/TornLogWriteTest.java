@@ -24,7 +24,7 @@ class TornLogWriteTest {
         cluster.simulation.runFor(Duration.ofMillis(200));
         StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 100);
         cluster.prepareLoad(load, ALL_NODES);
-        byte[] segment = load.segments().getFirst().bytes().array();
+        byte[] segment = copyBytes(load.segments().getFirst().bytes());
         ByteBuffer oldSegment = Stream.generate(() -> cluster.beginLoad(cluster.getTabletIds(), 1, 100)
                         .segments()
                         .getFirst()
@@ -39,7 +39,7 @@ class TornLogWriteTest {
 
         if (isTorn) {
             // Only the headers of the record have reached the disk.
-            log.writeFully(Bytes.indexOf(log.readAllBytes().array(), segment), oldSegment);
+            log.writeFully(Bytes.indexOf(copyBytes(log.readAllBytes()), segment), oldSegment);
             log.sync();
         }
         cluster.restartNode(0);
@@ -47,5 +47,11 @@ class TornLogWriteTest {
         cluster.commitLoad(load);
 
         cluster.assertReadsAreExact(0);
+    }
+
+    private static byte[] copyBytes(ByteBuffer buffer) {
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.duplicate().get(bytes);
+        return bytes;
     }
 }

@@ -1,8 +1,5 @@
 package io.cinder.storage.repair;
 
-import io.cinder.storage.segment.VersionSet;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Comparators;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
@@ -13,10 +10,13 @@ import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.RepairPriority;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.segment.VersionSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -43,7 +43,7 @@ final class HedgedImport implements CopyControl {
     private final CompletableFuture<Long> result = new CompletableFuture<>();
     private final HedgedAttempts<Integer> attempts;
     private final Set<NodeId> emptyNodeIds = new HashSet<>();
-private FetchVersions request;
+    private FetchVersions request;
     private CompletableFuture<Void> delay = CompletableFuture.completedFuture(null);
     private Future<?> awaitedResponse = delay;
     private @Nullable NodeId lastSourceId;
@@ -70,10 +70,11 @@ private FetchVersions request;
     CompletableFuture<Long> importVersions() {
         startAttempt();
         return result.thenCompose(importedBytes -> {
-if (importedBytes == 0 && emptyNodeIds.containsAll(replica.getPeerNodeIds())) {
-    replicas.unmaskLastCopies(replica, VersionSet.fromArray(request.versionRanges()));
-}
-return delay.thenApply(_ -> importedBytes); });
+            if (importedBytes == 0 && emptyNodeIds.containsAll(replica.getPeerNodeIds())) {
+                replicas.unmaskLastCopies(replica, VersionSet.fromArray(request.versionRanges()));
+            }
+            return delay.thenApply(_ -> importedBytes);
+        });
     }
 
     /// Raises the priority, because a read has started to wait.
@@ -149,7 +150,9 @@ return delay.thenApply(_ -> importedBytes); });
 
     /// Returns whether the peer has any of the versions.
     private boolean recordResponse(FetchVersions.Response response) {
-        if (response.rowsets().isEmpty()) { emptyNodeIds.add(response.source().nodeId()); }
+        if (response.rowsets().isEmpty()) {
+            emptyNodeIds.add(response.source().nodeId());
+        }
         return !response.rowsets().isEmpty();
     }
 

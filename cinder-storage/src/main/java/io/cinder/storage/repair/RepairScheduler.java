@@ -111,8 +111,10 @@ public final class RepairScheduler {
     }
 
     private void startRepair(Replica replica, long lastVersion, boolean urgent) {
-        if (replica.getPeerNodeIds().isEmpty()) { replicas.unmaskLastCopies(replica, VersionSet.ALL); }
-if (!shouldFetch(replica, lastVersion)) {
+        if (replica.getPeerNodeIds().isEmpty()) {
+            replicas.unmaskLastCopies(replica, VersionSet.ALL);
+        }
+        if (!shouldFetch(replica, lastVersion)) {
             return;
         }
         VersionSet missingVersions = replica.getMissingVersions(lastVersion);

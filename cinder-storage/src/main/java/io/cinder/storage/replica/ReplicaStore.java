@@ -1,6 +1,5 @@
 package io.cinder.storage.replica;
 
-import io.cinder.storage.segment.VersionSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.SortedMultiset;
@@ -14,6 +13,7 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.storage.file.DataFile;
+import io.cinder.storage.segment.VersionSet;
 import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDisk;
 import java.util.ArrayList;
@@ -220,9 +220,9 @@ public final class ReplicaStore {
     /// Turns the versions of a corrupt rowset into a gap, which repair fills.
     ///
     /// A tablet's only replica keeps the rowset: nothing can replace it, and its intact chunks remain readable.
-///
-/// @param isPermanent false for a read error; otherwise compaction skips the rowset from now on
-public void maskCorruptRowset(Replica replica, Rowset rowset, boolean isPermanent) {
+    ///
+    /// @param isPermanent false for a read error; otherwise compaction skips the rowset from now on
+    public void maskCorruptRowset(Replica replica, Rowset rowset, boolean isPermanent) {
         if (!replica.containsRowset(rowset)) {
             return;
         }
@@ -237,8 +237,11 @@ public void maskCorruptRowset(Replica replica, Rowset rowset, boolean isPermanen
         Rowset corrupt = isPermanent ? rowset.withUnmergeable(true) : rowset;
         changeRowsets(replica, () -> {
             replica.replaceRowset(rowset, corrupt);
-            if (!replica.getPeerNodeIds().isEmpty()) { replica.maskRowsets(corrupt::equals); }
-        }); }
+            if (!replica.getPeerNodeIds().isEmpty()) {
+                replica.maskRowsets(corrupt::equals);
+            }
+        });
+    }
 
     /// Serves the intact chunks of the corrupt rowsets among `versions` again, because no peer has those versions.
     public void unmaskLastCopies(Replica replica, VersionSet versions) {
