@@ -58,6 +58,23 @@ class RebalancingTest {
     }
 
     @Test
+    void usesRackAgainWhenItsOnlyNodeHasSpace() {
+        cluster.nodes.get(1).rack = "node-1";
+        cluster.nodes.get(1).restart();
+        ScriptedNode full = cluster.nodes.getLast();
+        full.usablePercent = 1;
+        cluster.advanceSeconds(60);
+        TableDescriptor returns = cluster.createTable("returns", 2);
+        cluster.commitLoad(returns, "third", 0);
+
+        full.usablePercent = 50;
+        cluster.advanceSeconds(60);
+
+        assertThat(cluster.readTable(returns).partitions().get(0L).descriptor().tablets())
+                .allMatch(tablet -> tablet.replicaNodeIds().contains(full.getId()));
+    }
+
+    @Test
     void separatesReplicasThatShareRack() {
         ScriptedNode moved = cluster.nodes.getLast();
         moved.incarnation = cluster.call(new RegisterNode(

@@ -53,6 +53,7 @@ public final class Rebalancer implements LeaderTask {
     private final List<PartitionState> movingPartitions = new ArrayList<>();
     private boolean visitsAllPartitions;
     private long nodesVersion = -1;
+    private List<NodeId> unusableNodeIds = List.of();
     private long nextRoundMillis;
 
     /// @param settlingPeriod how long the nodes must be unchanged, so that nodes which are added together fill evenly
@@ -84,6 +85,12 @@ public final class Rebalancer implements LeaderTask {
             remainingSources.clear();
             nextRoundMillis = logTimeMillis + settlingPeriod.toMillis();
         }
+        // Tablets that were placed while a node was full may share a rack. Free space does not change `nodesVersion`.
+        visitsAllPartitions |= unusableNodeIds.stream().map(nodes::getNode).anyMatch(NodeRecord::isUsable);
+        unusableNodeIds = nodes.getNodes().stream()
+                .filter(node -> !node.isUsable())
+                .map(NodeRecord::getId)
+                .toList();
         if (!remainingPartitions.isEmpty() || !remainingSources.isEmpty()) {
             createBalance().ifPresent(this::continueRound);
         } else if (!plan.isEmpty()) {
