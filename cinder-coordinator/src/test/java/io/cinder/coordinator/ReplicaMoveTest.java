@@ -10,6 +10,8 @@ import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.transaction.CommitTransaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaMoveTest {
     private final CoordinatorFixture cluster = new CoordinatorFixture(3);
@@ -114,6 +116,22 @@ class ReplicaMoveTest {
                 .filteredOn(tablet -> !tablet.incomingNodeIds().isEmpty())
                 .hasSize(4)
                 .allMatch(tablet -> tablet.replicaNodeIds().containsAll(List.of(lost.getId(), alsoLost.getId())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7})
+    void rebuildsReplicasOfNodeThatRegistersButNeverServes(int restartIntervalSeconds) {
+        TableDescriptor table = cluster.createTable("sales", 1);
+        cluster.commitLoad(table, "batch", 0);
+        addNode();
+        lost.silent = true;
+
+        for (int seconds = 0; seconds < 30; seconds += restartIntervalSeconds) {
+            lost.restart();
+            cluster.advanceSeconds(restartIntervalSeconds);
+        }
+
+        assertThat(readTablets(table).getFirst().replicaNodeIds()).doesNotContain(lost.getId());
     }
 
     private void assertLacksQuorum(CommitTransaction commit, ScriptedNode secondAcknowledger) {

@@ -1,12 +1,15 @@
 package io.cinder.coordinator.node;
 
 import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,9 @@ public final class LivenessMonitor implements LeaderTask {
     private final NodeRegistry nodes;
     private final HeartbeatTracker heartbeats;
     private final long timeoutMillis;
+
+    /// When each node registered first after its last heartbeat. Further registrations do not extend its timeout.
+    private final Map<NodeId, Long> silenceStartMillis = new HashMap<>();
 
     /// Silence counts only from here: this coordinator received nothing before it led, or while it was paused.
     private long observationStartMillis;
@@ -44,9 +50,9 @@ public final class LivenessMonitor implements LeaderTask {
                     .findReport(node.getId())
                     .filter(candidate -> logTimeMillis - candidate.getReceiveLogTimeMillis() < timeoutMillis);
             if (report.isPresent()) {
+                silenceStartMillis.remove(node.getId());
                 planUpdate(node, report.get().getHeartbeat()).ifPresent(commands::add);
-            } else if (node.isAlive()
-                    && logTimeMillis - Math.max(observationStartMillis, node.changeLogTimeMillis()) >= timeoutMillis) {
+            } else if (node.isAlive() && logTimeMillis - recordSilenceStart(node) >= timeoutMillis) {
                 LOG.warn(
                         "Marking node={} dead: no heartbeat for timeoutMillis={}",
                         node.descriptor().name(),
@@ -56,6 +62,13 @@ public final class LivenessMonitor implements LeaderTask {
             }
         }
         return commands;
+    }
+
+    private long recordSilenceStart(NodeRecord node) {
+        long startMillis = heartbeats.findReport(node.getId()).isPresent()
+                ? node.changeLogTimeMillis()
+                : silenceStartMillis.computeIfAbsent(node.getId(), _ -> node.changeLogTimeMillis());
+        return Math.max(observationStartMillis, startMillis);
     }
 
     private static Optional<NodeRegistry.UpdateNode> planUpdate(NodeRecord node, Heartbeat heartbeat) {

@@ -14,7 +14,9 @@ import io.cinder.protocol.coordinator.Command;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,10 @@ public final class NodeEvacuator implements LeaderTask {
     private final MovePlan plan;
     private final Duration gracePeriod;
     private final Queue<Group> unplannedGroups = new ArrayDeque<>();
+
+    /// When each node was first marked dead after its last heartbeat. A registration alone does not end an outage.
+    private final Map<NodeId, Long> outageStartMillis = new HashMap<>();
+
     private Inputs inputs = new Inputs(List.of(), 0, false);
     private @Nullable TargetChooser targets;
 
@@ -60,6 +66,7 @@ public final class NodeEvacuator implements LeaderTask {
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
+        updateOutages();
         Inputs previous = inputs;
         inputs = new Inputs(listSourceIds(logTimeMillis), nodes.getVersion(), heartbeats.hasAllSizes());
         if (inputs.sourceIds().isEmpty()) {
@@ -81,10 +88,22 @@ public final class NodeEvacuator implements LeaderTask {
         return List.of();
     }
 
+    private void updateOutages() {
+        for (NodeRecord node : nodes.getNodes()) {
+            if (!node.isAlive()) {
+                outageStartMillis.putIfAbsent(node.getId(), node.changeLogTimeMillis());
+            } else if (heartbeats.findReport(node.getId()).isPresent()) {
+                outageStartMillis.remove(node.getId());
+            }
+        }
+    }
+
     private List<NodeId> listSourceIds(long logTimeMillis) {
         return nodes.getNodes().stream()
                 .filter(node -> !node.isActive()
-                        || (!node.isAlive() && logTimeMillis - node.changeLogTimeMillis() >= gracePeriod.toMillis()))
+                        || (!node.isAlive()
+                                && logTimeMillis - requireNonNull(outageStartMillis.get(node.getId()))
+                                        >= gracePeriod.toMillis()))
                 .map(NodeRecord::getId)
                 .filter(nodeId -> tablets.streamCurrentTablets(nodeId).findAny().isPresent())
                 .toList();
