@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Writes a new [ClusterArchive] with the current code. CONTRIBUTING.md has the command.
+/// Writes a new [ClusterArchive] with the current code, or with the release in the directory
+/// `cinder.archivedRelease`. CONTRIBUTING.md has the command.
 @EnabledIfSystemProperty(named = ArchiveGenerator.NAME_PROPERTY, matches = ".+")
 class ArchiveGenerator {
     static final String NAME_PROPERTY = "cinder.archiveName";
@@ -43,8 +44,15 @@ class ArchiveGenerator {
         assertThat(file).doesNotExist();
         try (var broker = new KafkaBroker();
                 TestCluster cluster = ClusterArchive.createCluster(temporaryDirectory, ClusterArchive.GENERATOR_HOST)) {
+            String releaseDirectory = System.getProperty("cinder.archivedRelease");
+            if (releaseDirectory != null) {
+                cluster.getLocalCluster()
+                        .getProcesses()
+                        .forEach(process -> process.setClassPath(releaseDirectory + "/lib/*"));
+            }
             cluster.getLocalCluster().start();
             new DatabaseWriter(cluster, CHECKPOINTED_DATABASE).writeContents(broker);
+            new CorrectedDatabase(cluster).writeContents();
             // A member change makes every coordinator take a snapshot.
             LocalProcess member = cluster.getLocalCluster().getCoordinators().getLast();
             cluster.getClient().executeStatement(null, "ALTER SYSTEM DROP COORDINATOR '%s'".formatted(member));

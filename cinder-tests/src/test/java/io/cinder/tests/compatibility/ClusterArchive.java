@@ -13,7 +13,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/// A ZIP file with the data directories of three coordinators and three nodes.
+/// A ZIP file with the data directories of three coordinators and three nodes, and the backup of its
+/// [CorrectedDatabase] if it has one.
 record ClusterArchive(Path file) {
     static final Path DIRECTORY = Path.of("src", "test", "resources", "compatibility");
     static final int NODE_COUNT = 3;
@@ -21,6 +22,8 @@ record ClusterArchive(Path file) {
     /// The host in the archived addresses of nodes and brokers. It resolves only while an archive is generated, so a
     /// restored cluster never connects to those ports.
     static final String GENERATOR_HOST = "generator.invalid";
+
+    private static final String REPOSITORY_PATH = "/repository";
 
     /// Stored password hashes depend on it.
     private static final String CLUSTER_SECRET = "compatibility-archive-secret";
@@ -33,6 +36,10 @@ record ClusterArchive(Path file) {
             options.nodeCount = NODE_COUNT;
             options.jvmOptions.add("-Djdk.net.hosts.file=" + hostsFile);
             options.nodeSettings.put("advertised-host", nodeHost);
+            options.coordinatorSettings.put(
+                    "target-tablet-bytes", Integer.toString(CorrectedDatabase.TARGET_TABLET_BYTES));
+            // The archived recycle bin must not expire as the archive ages.
+            options.coordinatorSettings.put("snapshot-retention-seconds", Integer.toString(Integer.MAX_VALUE));
             options.nodeSettings.put("cluster-secret", CLUSTER_SECRET);
             options.coordinatorSettings.put("cluster-secret", CLUSTER_SECRET);
         });
@@ -48,6 +55,15 @@ record ClusterArchive(Path file) {
             for (LocalProcess process : stoppedCluster.getProcesses()) {
                 Directories.copyTree(process.getDataDirectory(), archive.getPath("/", process.getName()));
             }
+            Directories.copyTree(
+                    CorrectedDatabase.getRepositoryDirectory(stoppedCluster.getImportDirectory()),
+                    archive.getPath(REPOSITORY_PATH));
+        }
+    }
+
+    boolean hasCorrectedDatabase() throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
+            return Files.exists(archive.getPath(REPOSITORY_PATH));
         }
     }
 
@@ -55,6 +71,11 @@ record ClusterArchive(Path file) {
         try (FileSystem archive = FileSystems.newFileSystem(file)) {
             for (LocalProcess process : stoppedCluster.getProcesses()) {
                 Directories.copyTree(archive.getPath("/", process.getName()), process.getDataDirectory());
+            }
+            if (hasCorrectedDatabase()) {
+                Directories.copyTree(
+                        archive.getPath(REPOSITORY_PATH),
+                        CorrectedDatabase.getRepositoryDirectory(stoppedCluster.getImportDirectory()));
             }
         }
         var relocation = new MemberRelocation(stoppedCluster.getCoordinators().stream()

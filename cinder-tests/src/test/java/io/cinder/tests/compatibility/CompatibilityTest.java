@@ -52,6 +52,24 @@ class CompatibilityTest {
                 items.pushBatch(PREPARED_BATCH_INDEX + 1);
                 items.assertEveryReplicaHasBatches(PREPARED_BATCH_INDEX + 2);
             }
+            boolean hasCorrectedDatabase = new ClusterArchive(archive).hasCorrectedDatabase();
+            var corrected = new CorrectedDatabase(cluster);
+            if (hasCorrectedDatabase) {
+                corrected.assertRowsAreUnchanged();
+            }
+
+            cluster.getClient().executeStatement(null, "ALTER SYSTEM FINALIZE UPGRADE");
+            for (String name : List.of(CHECKPOINTED_DATABASE, LOGGED_DATABASE)) {
+                var items = new ItemsTable(cluster, name, 0);
+                IntStream.range(0, BATCH_ROW_COUNT).forEach(items::assertLookupFindsRow);
+                items.assertRetryIsDuplicate(0);
+                items.pushBatch(PREPARED_BATCH_INDEX + 2);
+                items.assertEveryReplicaHasBatches(PREPARED_BATCH_INDEX + 3);
+            }
+            if (hasCorrectedDatabase) {
+                corrected.assertRowsAreUnchanged();
+                corrected.assertRecoveryRestoreAndPurgeKeepRows();
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.cinder.bench.history.HistoryChecker;
 import io.cinder.bench.history.HistoryFile;
 import io.cinder.bench.verify.VerifiedCluster;
 import io.cinder.bench.verify.Verifier;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.cluster.LocalProcess;
@@ -25,26 +26,30 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// Replaces the processes of a cluster of the previous release while the clients of [Verifier] push, load files and
+/// Replaces the processes of a cluster of an earlier release while the clients of [Verifier] push, load files and
 /// query. A prepared transaction spans each replacement.
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevel.LEVEL_1, FeatureLevel.LEVEL_2})
 @EnabledIfSystemProperty(
-        named = RollingUpgradeTest.RELEASE_PROPERTY,
+        named = "cinder.level1Release",
         matches = ".+",
-        disabledReason = "cinder.previousRelease must name the directory that bin/build-previous-release prints")
+        disabledReason = RollingUpgradeTest.DISABLED_REASON)
+@EnabledIfSystemProperty(
+        named = "cinder.level2Release",
+        matches = ".+",
+        disabledReason = RollingUpgradeTest.DISABLED_REASON)
 class RollingUpgradeTest {
-    static final String RELEASE_PROPERTY = "cinder.previousRelease";
+    static final String DISABLED_REASON = "The property must name the directory that bin/build-previous-release prints";
 
     private enum Release {
-        PREVIOUS(System.getProperty(RELEASE_PROPERTY) + "/lib/*"),
-        CURRENT(System.getProperty("java.class.path"));
-
-        private final String classPath;
-
-        Release(String classPath) {
-            this.classPath = classPath;
-        }
+        PREVIOUS,
+        CURRENT
     }
+
+    private final int previousLevel;
 
     @AutoClose
     private final TestCluster cluster;
@@ -54,10 +59,17 @@ class RollingUpgradeTest {
     private String database;
     private int batchCount;
 
-    RollingUpgradeTest() throws IOException {
+    RollingUpgradeTest(int previousLevel) throws IOException {
+        this.previousLevel = previousLevel;
         cluster = TestCluster.create(options -> options.nodeCount = ClusterArchive.NODE_COUNT);
         localCluster = cluster.getLocalCluster();
-        // The root password hash of the previous release has no SHA-2 verifier.
+        if (previousLevel == FeatureLevel.LEVEL_1) {
+            removeSha2Verifiers();
+        }
+    }
+
+    /// The root password hash of release 0.1.0 has no SHA-2 verifier.
+    private void removeSha2Verifiers() throws IOException {
         for (LocalProcess process : localCluster.getProcesses()) {
             Path configFile = process.getConfigFile();
             Files.writeString(configFile, Files.readString(configFile).replaceFirst("(?m)\\\\?:\\p{XDigit}{64}$", ""));
@@ -68,13 +80,15 @@ class RollingUpgradeTest {
     void upgradesRollsBackAndFinalizesUnderLoad(@TempDir Path temporaryDirectory) {
         List<LocalProcess> nodes = localCluster.getNodes();
         List<LocalProcess> coordinators = localCluster.getCoordinators();
-        localCluster.getProcesses().forEach(process -> process.setClassPath(Release.PREVIOUS.classPath));
+        localCluster.getProcesses().forEach(process -> process.setClassPath(getClassPath(Release.PREVIOUS)));
         localCluster.start();
         database = cluster.createDatabase(ItemsTable.CREATE_TABLE);
 
         // Nodes come first here and last in the second upgrade, so that each release leads nodes of the other.
         addReplacements(List.of(nodes.getFirst()), Release.CURRENT);
-        steps.add(this::assertAnswersDependOnlyOnReleaseOfPlanner);
+        if (previousLevel == FeatureLevel.LEVEL_1) {
+            steps.add(this::assertAnswersDependOnlyOnReleaseOfPlanner);
+        }
         addReplacements(nodes.subList(1, 3), Release.CURRENT);
         steps.add(() -> assertFinalizeIsBlockedBy(localCluster.findLeader()));
         addReplacements(coordinators.subList(0, 2), Release.CURRENT);
@@ -127,7 +141,7 @@ class RollingUpgradeTest {
 
     private void startProcess(LocalProcess process, Release release) {
         System.out.printf("Starting %s with release=%s%n", process, release);
-        process.setClassPath(release.classPath);
+        process.setClassPath(getClassPath(release));
         process.launch();
         localCluster.waitUntilReady();
         localCluster.waitUntilCaughtUp();
@@ -159,6 +173,12 @@ class RollingUpgradeTest {
     private void assertFinalizeIsBlockedBy(LocalProcess process) {
         assertThatThrownBy(() -> executeStatement("ALTER SYSTEM FINALIZE UPGRADE"))
                 .hasMessageContainingAll("have not reported support", process.getName());
+        if (previousLevel == FeatureLevel.LEVEL_1) {
+            assertLevel2FeaturesAreRefused();
+        }
+    }
+
+    private void assertLevel2FeaturesAreRefused() {
         assertThatThrownBy(this::useNewFeature).hasMessageContaining("needs featureLevel=2");
         assertThatThrownBy(
                         () -> executeStatement(
@@ -170,6 +190,9 @@ class RollingUpgradeTest {
         var items = new ItemsTable(cluster, database, 0);
         items.prepareBatch(batchCount);
         executeStatement("ALTER SYSTEM FINALIZE UPGRADE");
+        // A push could hide that finalizing changed which tablets a key lookup reads.
+        IntStream.range((batchCount - 1) * BATCH_ROW_COUNT, batchCount * BATCH_ROW_COUNT)
+                .forEach(items::assertLookupFindsRow);
         useNewFeature();
         items.pushBatch(batchCount + 1);
         commitAndCheckBatches(items);
@@ -196,11 +219,18 @@ class RollingUpgradeTest {
 
     private void assertPreviousReleaseIsRefused(LocalProcess process) {
         process.stop();
-        process.setClassPath(Release.PREVIOUS.classPath);
+        process.setClassPath(getClassPath(Release.PREVIOUS));
         process.launch();
         Waits.waitUntil(process + " of the previous release exits", TestCluster.TIMEOUT, () -> !process.isRunning());
-        assertThat(process.getLogFile()).content().contains("The cluster has featureLevel=2");
+        assertThat(process.getLogFile()).content().contains("The cluster has featureLevel=" + FeatureLevel.SUPPORTED);
         startProcess(process, Release.CURRENT);
+    }
+
+    private String getClassPath(Release release) {
+        return switch (release) {
+            case PREVIOUS -> System.getProperty("cinder.level%dRelease".formatted(previousLevel)) + "/lib/*";
+            case CURRENT -> System.getProperty("java.class.path");
+        };
     }
 
     private void useNewFeature() {
