@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -31,6 +32,10 @@ public record Push(String database, String table, String label, BodyPublisher bo
 
     /// Streams `file`, which must not change until the push has ended.
     public static Push ofFile(String database, String table, String label, Path file) throws FileNotFoundException {
+        // A pipe has the size 0, and a retry could not read it again.
+        if (!Files.isRegularFile(file)) {
+            throw new FileNotFoundException(file + " is missing or not a regular file");
+        }
         return new Push(database, table, label, BodyPublishers.ofFile(file), Map.of());
     }
 

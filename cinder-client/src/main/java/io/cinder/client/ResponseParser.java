@@ -17,8 +17,8 @@ final class ResponseParser {
     /// Returns the body of a successful response, and throws the error of any other.
     static JsonNode parseBody(HttpResponse<byte[]> response) {
         int status = response.statusCode();
-        // A proxy in front of the nodes produces 502 and 504, and bodies that are not JSON.
-        boolean unavailable = status == 502 || status == 503 || status == 504;
+        // A node states whether its error is retryable. A proxy's own timeout or failure leaves the outcome unknown.
+        boolean unavailable = status == 408 || status >= 500;
         String statusCode = "HTTP_" + status;
         String statusMessage = "Unexpected response from " + response.uri();
         JsonNode body;

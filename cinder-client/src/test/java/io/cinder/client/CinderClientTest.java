@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -132,6 +133,20 @@ class CinderClientTest {
                 .forEach((name, value) -> assertThatThrownBy(
                                 () -> new BatchingWriter.Config("retail", "sales", "day", 4, Map.of(name, value)))
                         .hasMessageContaining(name));
+    }
+
+    @Test
+    void refusesFileWhoseSizeIsNotItsContentLength() {
+        assertThatThrownBy(() -> Push.ofFile("retail", "sales", "a", Path.of("/dev/null")))
+                .hasMessageContaining("not a regular file");
+    }
+
+    @Test
+    void retriesPushAfterServerErrorOfProxy() {
+        responses.addAll(List.of(new Response(500, "<html>"), new Response(520, "{'error':{'code':520}}"), DUPLICATE));
+        try (var client = new CinderClient(config)) {
+            assertThat(client.pushBatch(PUSH).duplicate()).isTrue();
+        }
     }
 
     @Test
