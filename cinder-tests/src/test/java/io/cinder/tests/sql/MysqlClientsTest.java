@@ -347,9 +347,11 @@ class MysqlClientsTest {
 
     @Test
     void preparedStatementKeepsItsDatabaseAfterUse() throws SQLException {
+        String firstDatabase =
+                cluster.createDatabase("CREATE TABLE samples (id INT)", "INSERT INTO samples VALUES (1), (2)");
         String otherDatabase =
                 cluster.createDatabase("CREATE TABLE samples (id INT)", "INSERT INTO samples VALUES (1)");
-        try (Connection connection = JdbcDriver.MARIADB_BINARY.connect(cluster, database);
+        try (Connection connection = JdbcDriver.MARIADB_BINARY.connect(cluster, firstDatabase);
                 PreparedStatement delete = connection.prepareStatement("DELETE FROM samples WHERE id = ?")) {
             delete.setInt(1, 0);
             delete.execute();
@@ -359,7 +361,7 @@ class MysqlClientsTest {
             assertThat(JdbcDriver.queryColumn(connection, "SELECT id FROM samples"))
                     .containsExactly("1");
         }
-        assertThat(cluster.queryRows(database, "SELECT id FROM samples")).containsExactly("2");
+        assertThat(cluster.queryRows(firstDatabase, "SELECT id FROM samples")).containsExactly("2");
     }
 
     @Test
