@@ -3,7 +3,9 @@
 Trigger: a job loads 100 records and is paused. The broker restarts from a copy of its files with the first 10, and receives
 200 new ones in the same leader epoch. Then:
 
-expired_record:  the log's start advances to offset 100, the job's position. In the control it advances to 99.
+expired_batch:  the log's start advances to offset 100, the job's position, where a batch begins. In the control, to 99.
+recurring_keys: compaction removes offsets 60 to 99. A later record has the last loaded key, except in the control, and all
+                records have one timestamp.
 
 Expected: the job pauses, or loads every new record. Needs the Python package confluent_kafka.
 """
@@ -11,6 +13,7 @@ Expected: the job pauses, or loads every new record. Needs the Python package co
 import json
 import shutil
 import subprocess
+import time
 from collections.abc import Callable
 
 from confluent_kafka import Producer, TopicPartition
@@ -20,6 +23,8 @@ from known_support import IS_CONTROL, create_cluster, run_cases
 from lib.bar import require, wait_until
 from lib.kafka import KafkaBroker
 from sources_support import create_job, get_job
+
+TIMESTAMP_MILLIS = int(time.time() * 1000)
 
 
 class CompactingBroker(KafkaBroker):
@@ -36,16 +41,27 @@ class CompactingBroker(KafkaBroker):
         self._process = subprocess.Popen(self._process.args, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         wait_until(lambda: self.consume_records(0), 60, "the broker")
 
-    def produce_keys(self, keys, phase: str) -> None:
+    def produce_keys(self, keys, phase: str, timestamp_millis: int = TIMESTAMP_MILLIS) -> None:
         producer = Producer({"bootstrap.servers": self.address, "log_level": 0})
         for key in keys:
-            producer.produce("events", f"{key},{phase}", str(key))
+            producer.produce("events", f"{key},{phase}", str(key), timestamp=timestamp_millis)
         require(producer.flush(30) == 0, "setup: records were not delivered")
 
 
-def expired_record() -> str:
+def recurring_keys() -> str:
+    def write_and_compact(broker: CompactingBroker) -> int:
+        broker.produce_keys([*range(1010, 1169), *range(1060, 1100), 98 if IS_CONTROL else 99], "restored")
+        broker.produce_keys([2000], "restored", TIMESTAMP_MILLIS + 1000)  # starts a new log segment
+        wait_until(lambda: len(broker.consume_records(0)) == 171, 60, "compaction")
+        return 161
+
+    return require_pause_or_all_records(write_and_compact)
+
+
+def expired_batch() -> str:
     def write_and_expire(broker: CompactingBroker) -> int:
-        broker.produce_keys(range(1010, 1211), "restored")
+        broker.produce_keys(range(1010, 1100), "restored")
+        broker.produce_keys(range(1100, 1211), "restored")
         admin = AdminClient({"bootstrap.servers": broker.address, "log_level": 0})
         for deletion in admin.delete_records([TopicPartition("events", 0, 99 if IS_CONTROL else 100)]).values():
             deletion.result()
@@ -78,4 +94,4 @@ def require_pause_or_all_records(write_new_records: Callable[[CompactingBroker],
         return f"the job is {job['State']}: {job['ReasonOfStateChanged']}"
 
 
-run_cases([expired_record], None)
+run_cases([expired_batch, recurring_keys], None)

@@ -1,7 +1,11 @@
 package io.cinder.load.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.routine.RecordChecksum;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +24,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -42,6 +47,9 @@ final class ConsumerNetwork {
 
     private final Set<TopicPartition> reconnectedPartitions = new HashSet<>();
 
+    private final Map<TopicPartition, Long> deletedOffsetsByPartition = new HashMap<>();
+    private final Map<TopicPartition, Records> firstRecordsByPartition = new HashMap<>();
+
     /// @param consumer has made no request yet
     ConsumerNetwork(KafkaConsumer<?, ?> consumer, String topic) {
         this.topic = topic;
@@ -63,6 +71,21 @@ final class ConsumerNetwork {
         Set<TopicPartition> partitions = Set.copyOf(reconnectedPartitions);
         reconnectedPartitions.clear();
         return partitions;
+    }
+
+    /// Prepares [#takeDeletedRecord] for an `offset` before the start of the log.
+    void watchDeletedRecord(TopicPartition partition, long offset) {
+        deletedOffsetsByPartition.put(partition, offset);
+        firstRecordsByPartition.remove(partition);
+    }
+
+    /// Returns the watched record if it has arrived. A broker sends whole batches, so the first one can begin before
+    /// the start of the log. The consumer drops that part.
+    Optional<RecordChecksum> takeDeletedRecord(TopicPartition partition) {
+        Records records = firstRecordsByPartition.remove(partition);
+        return records == null
+                ? Optional.empty()
+                : ValueIterator.findInFirstBatch(records, requireNonNull(deletedOffsetsByPartition.remove(partition)));
     }
 
     long getReceivedBytes() {
@@ -142,7 +165,11 @@ final class ConsumerNetwork {
 
     private void recordFetch(PartitionData data, BrokerConnections.Connection connection) {
         var partition = new TopicPartition(topic, data.partitionIndex());
-        data.setRecords(ValueIterator.wrapRecords(FetchResponse.recordsOrFail(data)));
+        Records records = FetchResponse.recordsOrFail(data);
+        if (deletedOffsetsByPartition.containsKey(partition) && !Iterables.isEmpty(records.batches())) {
+            firstRecordsByPartition.putIfAbsent(partition, records);
+        }
+        data.setRecords(ValueIterator.wrapRecords(records));
         metadata.currentLeader(partition).epoch.ifPresent(epoch -> fetchEpochsByPartition.put(partition, epoch));
         if (data.errorCode() == Errors.NONE.code()) {
             BrokerConnections.Connection previous = connectionsByPartition.put(partition, connection);

@@ -8,8 +8,8 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 /// Ends a poll once its values have a given size after decompression. It is confined to the consumer's thread.
 ///
 /// The client's settings limit only compressed bytes and record counts. When a deserializer fails, the client returns
-/// the records before the failure, and starts the next poll at the failed one. [ValueIterator] omits keys and
-/// headers.
+/// the records before the failure, and starts the next poll at the failed one. [ValueIterator] hashes keys and
+/// omits headers.
 final class LimitingDeserializer extends ByteBufferDeserializer {
     private long remainingBytes;
 

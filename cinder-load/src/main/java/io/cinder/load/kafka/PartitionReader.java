@@ -37,12 +37,13 @@ final class PartitionReader implements AutoCloseable {
     PartitionReader(RoutineLoadSpec spec, TopicAdmin admin, TopicOffsets start, int maxFetchBytes) {
         this.admin = admin;
         position = start;
-        consumer = new ResumingConsumer(spec, start, maxFetchBytes, admin::mayBeCompacted);
+        consumer = new ResumingConsumer(spec, start, maxFetchBytes, admin::findTombstoneRetention);
     }
 
     EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
         checkState(start.equals(position), "start=%s is not the end of the previous batch, %s", start, position);
         EventBatch batch = new EventBatch(start);
+        batch.setReadTime(System.currentTimeMillis());
         long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
         while (discontinuity == null
                 && consumer.findOversizedRecord().isEmpty()

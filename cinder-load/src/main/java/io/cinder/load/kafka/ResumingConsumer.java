@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -37,16 +37,20 @@ final class ResumingConsumer implements AutoCloseable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
     private final String topic;
-    private final BooleanSupplier mayBeCompacted;
+    private final Supplier<Optional<Duration>> tombstoneRetention;
     private final LimitingDeserializer deserializer = new LimitingDeserializer();
     private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private final ConsumerNetwork network;
     private final Map<TopicPartition, PositionCheck> uncheckedPositions = new HashMap<>();
     private @Nullable String oversizedRecord;
 
-    ResumingConsumer(RoutineLoadSpec spec, TopicOffsets start, int maxFetchBytes, BooleanSupplier mayBeCompacted) {
+    ResumingConsumer(
+            RoutineLoadSpec spec,
+            TopicOffsets start,
+            int maxFetchBytes,
+            Supplier<Optional<Duration>> tombstoneRetention) {
         topic = spec.topic();
-        this.mayBeCompacted = mayBeCompacted;
+        this.tombstoneRetention = tombstoneRetention;
         consumer = new KafkaConsumer<>(
                 KafkaSettings.createConsumerSettings(spec.sourceProperties(), maxFetchBytes),
                 new ByteBufferDeserializer(),
@@ -87,11 +91,14 @@ final class ResumingConsumer implements AutoCloseable {
             if (reconnectedPartitions.contains(partition)) {
                 return;
             }
+            network.takeDeletedRecord(partition)
+                    .ifPresent(record -> new PositionCheck(partition.partition(), getPosition(previousEnd, partition))
+                            .checkLastRecord(record));
             PositionCheck check = uncheckedPositions.get(partition);
             if (check != null) {
                 records.records(partition).forEach(check::checkRecord);
                 if (next.offset() >= check.getWindowEnd()) {
-                    check.finishWindow(mayBeCompacted);
+                    check.finishWindow(tombstoneRetention);
                     continueCheck(partition);
                 }
             } else if (next.offset() > requireNonNull(previousOffsets.get(partition.partition()))) {
@@ -154,11 +161,16 @@ final class ResumingConsumer implements AutoCloseable {
         if (firstOffset <= getCheck(partition).getWindowStart()) {
             throw createTruncation(partition);
         }
+        RecordChecksum lastRecord = getCheck(partition).getPosition().lastRecord();
+        if (lastRecord != null && lastRecord.offset() < firstOffset) {
+            network.watchDeletedRecord(partition, lastRecord.offset());
+        }
         getCheck(partition).setFirstOffset(firstOffset);
         continueCheck(partition);
     }
 
     private void checkLogEnd(TopicPartition partition, long endOffset) {
+        getCheck(partition).checkNoSuccessorIsMissing();
         if (endOffset < getCheck(partition).getWindowEnd()) {
             throw createTruncation(partition);
         }
@@ -197,7 +209,9 @@ final class ResumingConsumer implements AutoCloseable {
                 return;
             }
             int leaderEpoch = record.leaderEpoch().orElse(Position.NO_LEADER_EPOCH);
-            lastEvent = new EventBatch.Event(record.partition(), record.offset(), leaderEpoch, record.timestamp());
+            int keyChecksum = record.value() == null ? 0 : ValueIterator.getKeyChecksum(record);
+            lastEvent = new EventBatch.Event(
+                    record.partition(), record.offset(), leaderEpoch, record.timestamp(), keyChecksum);
             batch.addEvent(lastEvent, getValue(record));
         }
         batch.advancePartition(

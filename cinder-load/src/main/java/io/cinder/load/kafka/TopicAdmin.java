@@ -2,6 +2,7 @@ package io.cinder.load.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.cinder.core.error.CinderException;
@@ -64,14 +65,22 @@ final class TopicAdmin implements AutoCloseable {
         return new EventLog.Topic(description.topicId().toString(), partitionCount);
     }
 
-    /// Throws if the credentials may not read the topic's settings, because a guess could hide a truncation.
-    boolean mayBeCompacted() {
+    /// Returns how long compaction keeps a tombstone, or empty if the topic is not compacted. Throws if the
+    /// credentials may not read the topic's settings, because a guess could hide a truncation.
+    Optional<Duration> findTombstoneRetention() {
         var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try {
             Config settings = Futures.getUnchecked(requireNonNull(
                     admin.describeConfigs(List.of(resource)).values().get(resource)));
             ConfigEntry policy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG);
-            return policy == null || !TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
+            if (policy != null && TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value())) {
+                return Optional.empty();
+            }
+            return Optional.of(Optional.ofNullable(settings.get(TopicConfig.DELETE_RETENTION_MS_CONFIG))
+                    .map(ConfigEntry::value)
+                    .map(Longs::tryParse)
+                    .map(Duration::ofMillis)
+                    .orElse(Duration.ZERO));
         } catch (UncheckedExecutionException failure) {
             if (failure.getCause() instanceof AuthorizationException) {
                 throw new CinderException(

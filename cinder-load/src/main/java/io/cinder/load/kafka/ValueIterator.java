@@ -1,12 +1,16 @@
 package io.cinder.load.kafka;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
 import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.protocol.routine.RecordChecksum;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
@@ -36,8 +40,12 @@ final class ValueIterator implements CloseableIterator<Record> {
     /// The only header that a consumer sees. It marks a record whose value was omitted.
     private static final String OVERSIZED_HEADER = "cinder.oversized";
 
+    private static final int KEY_BUFFER_BYTES = 256;
+
     private final DefaultRecordBatch batch;
     private final CountingInputStream input;
+    private final CRC32C keyChecksum = new CRC32C();
+    private final byte[] keyBuffer = new byte[KEY_BUFFER_BYTES];
     private int remainingCount;
 
     private ValueIterator(DefaultRecordBatch batch, BufferSupplier buffers) {
@@ -53,6 +61,30 @@ final class ValueIterator implements CloseableIterator<Record> {
                 records,
                 "batches",
                 (_, _, _) -> Iterables.transform(records.batches(), ValueIterator::wrapBatch));
+    }
+
+    /// Returns the record at `offset` if the first batch has it, and no node omits its value.
+    static Optional<RecordChecksum> findInFirstBatch(Records records, long offset) {
+        RecordBatch first = Iterables.getFirst(records.batches(), null);
+        if (first == null) {
+            return Optional.empty();
+        }
+        first.ensureValid();
+        try (CloseableIterator<Record> iterator = wrapBatch(first).streamingIterator(BufferSupplier.NO_CACHING)) {
+            return Streams.stream(iterator)
+                    .takeWhile(record -> record.offset() <= offset)
+                    .filter(record -> record.offset() == offset && record.valueSize() <= LOWEST_LIMIT_BYTES)
+                    .findFirst()
+                    .map(record -> RecordChecksum.of(
+                            offset, record.timestamp(), record.hasValue() ? record.value() : ByteBuffer.allocate(0)));
+        }
+    }
+
+    /// Returns the CRC32C of the key, or 0 if there is none.
+    static int getKeyChecksum(ConsumerRecord<ByteBuffer, ?> record) {
+        return record.key() == null || record.leaderEpoch().isEmpty()
+                ? 0
+                : record.key().getInt(0);
     }
 
     static boolean isOversized(ConsumerRecord<?, ?> record) {
@@ -109,7 +141,7 @@ final class ValueIterator implements CloseableIterator<Record> {
         ByteStreams.skipFully(input, 1);
         long createTimeMillis = batch.baseTimestamp() + ByteUtils.readVarlong(input);
         long offset = batch.baseOffset() + ByteUtils.readVarint(input);
-        ByteStreams.skipFully(input, Math.max(ByteUtils.readVarint(input), 0));
+        ByteBuffer key = hashKey(ByteUtils.readVarint(input));
         int valueBytes = ByteUtils.readVarint(input);
         if (input.getCount() + Math.max(valueBytes, 0) >= endPosition) {
             throw createFormatError();
@@ -124,8 +156,23 @@ final class ValueIterator implements CloseableIterator<Record> {
                 offset,
                 batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : createTimeMillis,
                 sizeBytes,
+                key,
                 valueBytes,
                 value);
+    }
+
+    /// Returns the key's checksum, which the consumer gets as the key.
+    private @Nullable ByteBuffer hashKey(int keyBytes) throws IOException {
+        if (keyBytes < 0) {
+            return null;
+        }
+        keyChecksum.reset();
+        for (int remainingBytes = keyBytes; remainingBytes > 0; remainingBytes -= keyBuffer.length) {
+            int length = Math.min(remainingBytes, keyBuffer.length);
+            ByteStreams.readFully(input, keyBuffer, 0, length);
+            keyChecksum.update(keyBuffer, 0, length);
+        }
+        return ByteBuffer.allocate(Integer.BYTES).putInt(0, (int) keyChecksum.getValue());
     }
 
     private InvalidRecordException createFormatError() {
@@ -136,8 +183,10 @@ final class ValueIterator implements CloseableIterator<Record> {
             long offset,
             long timestamp,
             int sizeInBytes,
+            @Nullable ByteBuffer key,
             int valueSize,
-            @Nullable ByteBuffer value) implements Record {
+            @Nullable ByteBuffer value)
+            implements Record {
         @Override
         public Header[] headers() {
             return valueSize > MAX_VALUE_BYTES
@@ -152,17 +201,12 @@ final class ValueIterator implements CloseableIterator<Record> {
 
         @Override
         public boolean hasKey() {
-            return false;
-        }
-
-        @Override
-        public @Nullable ByteBuffer key() {
-            return null;
+            return key != null;
         }
 
         @Override
         public int keySize() {
-            return -1;
+            return key == null ? -1 : key.remaining();
         }
 
         @Override

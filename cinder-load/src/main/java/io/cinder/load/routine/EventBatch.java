@@ -25,12 +25,17 @@ public final class EventBatch {
     /// The heap size of an [Event] and its index entries. It makes empty records fill a batch too.
     private static final int EVENT_OVERHEAD_BYTES = 48;
 
-    private static final int WORDS_PER_EVENT = 3;
+    private static final int WORDS_PER_EVENT = 4;
 
     /// The origin of a record.
     ///
     /// @param timestampMillis negative if the record has none
-    public record Event(int partition, long offset, int leaderEpoch, long timestampMillis) {}
+    /// @param keyChecksum the CRC32C of the key; 0 for a tombstone or a record without a key
+    public record Event(int partition, long offset, int leaderEpoch, long timestampMillis, int keyChecksum) {
+        public Event(int partition, long offset, int leaderEpoch, long timestampMillis) {
+            this(partition, offset, leaderEpoch, timestampMillis, 0);
+        }
+    }
 
     private final TopicOffsets start;
     private final Map<Integer, TopicOffsets.Position> endPositions = new TreeMap<>();
@@ -39,6 +44,7 @@ public final class EventBatch {
     private long[] eventWords = new long[0];
 
     private String outage = "";
+    private long readEpochMillis;
     private int eventCount;
     private int advancedEventCount;
     private byte[] values = new byte[2 * InputChunk.PADDING_BYTES];
@@ -46,6 +52,11 @@ public final class EventBatch {
 
     public EventBatch(TopicOffsets start) {
         this.start = start;
+    }
+
+    /// Sets the time for [ConsumedRange.RecordKey], before records with keys are added.
+    public void setReadTime(long epochMillis) {
+        readEpochMillis = epochMillis;
     }
 
     /// Appends a record, and consumes `value`.
@@ -59,6 +70,7 @@ public final class EventBatch {
         eventWords[firstWord] = ((long) event.leaderEpoch() << Integer.SIZE) | event.partition();
         eventWords[firstWord + 1] = event.offset();
         eventWords[firstWord + 2] = event.timestampMillis();
+        eventWords[firstWord + 3] = event.keyChecksum();
         valueOffsets = Ints.ensureCapacity(valueOffsets, eventCount + 1, eventCount);
         valueOffsets[eventCount] = valueStart + length;
     }
@@ -71,14 +83,21 @@ public final class EventBatch {
                         Math.max(advancedEventCount, eventCount - ConsumedRange.MAX_FINGERPRINT_COUNT), eventCount)
                 .mapToObj(this::computeChecksum)
                 .toList();
+        long minTimestampMillis = Long.MAX_VALUE;
         long maxTimestampMillis = Long.MIN_VALUE;
+        int keyChecksum = 0;
         for (; advancedEventCount < eventCount; advancedEventCount++) {
-            maxTimestampMillis =
-                    Math.max(maxTimestampMillis, getEvent(advancedEventCount).timestampMillis());
+            Event event = getEvent(advancedEventCount);
+            minTimestampMillis = Math.min(minTimestampMillis, event.timestampMillis());
+            maxTimestampMillis = Math.max(maxTimestampMillis, event.timestampMillis());
+            keyChecksum = event.keyChecksum();
         }
-        endPositions.put(
-                partition,
-                getEndPosition(partition).advanceTo(nextOffset, leaderEpoch, lastRecords, maxTimestampMillis));
+        var extension = new ConsumedRange.Extension(
+                lastRecords,
+                minTimestampMillis,
+                maxTimestampMillis,
+                keyChecksum == 0 ? null : new ConsumedRange.RecordKey(keyChecksum, readEpochMillis));
+        endPositions.put(partition, getEndPosition(partition).advanceTo(nextOffset, leaderEpoch, extension));
     }
 
     /// States why some partition could not be read, although the others could.
@@ -117,7 +136,8 @@ public final class EventBatch {
                 (int) eventWords[firstWord],
                 eventWords[firstWord + 1],
                 (int) (eventWords[firstWord] >> Integer.SIZE),
-                eventWords[firstWord + 2]);
+                eventWords[firstWord + 2],
+                (int) eventWords[firstWord + 3]);
     }
 
     int getValueBytes() {
@@ -144,6 +164,7 @@ public final class EventBatch {
             return this;
         }
         var slice = new EventBatch(sliceStart);
+        slice.setReadTime(readEpochMillis);
         for (int index = firstEvent; index < endEvent; index++) {
             Event event = getEvent(index);
             slice.addEvent(event, getValue(index));

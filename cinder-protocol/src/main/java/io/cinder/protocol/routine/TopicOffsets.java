@@ -30,16 +30,14 @@ public record TopicOffsets(String topicId, Map<Integer, Position> positions) {
         }
 
         /// Returns the position after the records up to `nextOffset`.
-        ///
-        /// @param lastRecords the last [ConsumedRange#MAX_FINGERPRINT_COUNT] of them, or all
-        public Position advanceTo(
-                long nextOffset, int nextLeaderEpoch, List<RecordChecksum> lastRecords, long maxTimestampMillis) {
+        public Position advanceTo(long nextOffset, int nextLeaderEpoch, ConsumedRange.Extension extension) {
+            List<RecordChecksum> lastRecords = extension.lastRecords();
             ConsumedRange range = consumedRange == null ? ConsumedRange.startAt(offset) : consumedRange;
             return new Position(
                     nextOffset,
                     nextLeaderEpoch,
                     lastRecords.isEmpty() ? lastRecord : lastRecords.getLast(),
-                    range.extendTo(offset, nextOffset, lastRecords, maxTimestampMillis));
+                    range.extendTo(offset, nextOffset, extension));
         }
 
         public static Position of(long offset) {

@@ -27,14 +27,18 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Reads a real broker without a cluster, so that the test decides when the reader makes requests.
@@ -122,6 +126,81 @@ class KafkaEventLogTest {
                 assertThatThrownBy(() -> compacted.readUntil(4))
                         .hasMessageContaining("offset 0 has a record that was not loaded");
             }
+        }
+    }
+
+    /// Offset 0 survives, and an aborted transaction at offsets 1 to 50 stands for compacted records.
+    @ParameterizedTest
+    @CsvSource({
+        "intact,            2000, last,  86400000,",
+        "expired-tombstone, 2000, other, 0,",
+        "no-successor,      2000, other, 86400000, no later record has its key",
+        "older-survivor,    1000, last,  86400000, offset 0 has a record that was not loaded"
+    })
+    void checksCompactedTopicWithoutRecentRecords(
+            String name, long timestampMillis, String laterKey, String retentionMillis, @Nullable String expectedError)
+            throws Exception {
+        try (var loaded = new TopicReader("loaded-" + name);
+                var compacted = new TopicReader(
+                        "compacted-" + name,
+                        1,
+                        Map.of("cleanup.policy", "compact", "delete.retention.ms", retentionMillis));
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+                KafkaProducer<String, String> aborting = broker.createProducer(Map.of("transactional.id", name))) {
+            for (int offset = 0; offset < 50; offset++) {
+                producer.send(new ProducerRecord<>(loaded.name, 0, 2_000L, offset == 49 ? "last" : "first", "a"))
+                        .get();
+            }
+            loaded.readUntil(50);
+            producer.send(new ProducerRecord<>(compacted.name, 0, timestampMillis, "first", "a"))
+                    .get();
+            aborting.initTransactions();
+            aborting.beginTransaction();
+            for (int offset = 1; offset < 50; offset++) {
+                aborting.send(new ProducerRecord<>(compacted.name, 0, 2_000L, "last", "a"))
+                        .get();
+            }
+            aborting.abortTransaction();
+            for (String key : List.of("next", laterKey, "end")) {
+                producer.send(new ProducerRecord<>(compacted.name, key, "b".repeat(700_000)))
+                        .get();
+            }
+
+            compacted.restartReader(compacted.position.withPositions(loaded.position.positions()));
+
+            if (expectedError == null) {
+                assertThat(compacted.readUntil(54).stream()
+                                .mapToInt(sizeBytes -> sizeBytes / 700_000)
+                                .sum())
+                        .isEqualTo(3);
+            } else {
+                assertThatThrownBy(() -> compacted.readUntil(54)).hasMessageContaining(expectedError);
+            }
+        }
+    }
+
+    @Test
+    void comparesDeletedRecordInTheFirstBatchOfTheLog() throws Exception {
+        try (var loaded = new TopicReader("before-deletion");
+                var topic = new TopicReader("deleted-prefix");
+                Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of("linger.ms", 60_000))) {
+            loaded.loadValuesAt(1_000, List.of("a", "b"));
+            long nowMillis = System.currentTimeMillis();
+            for (String value : List.of("x", "y", "z")) {
+                var _ = producer.send(new ProducerRecord<>(topic.name, 0, nowMillis, null, value));
+            }
+            producer.flush();
+            admin.deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(2)))
+                    .all()
+                    .get();
+
+            var intact = new TopicOffsets.Position(2, 0, RecordChecksum.of(1, nowMillis, UTF_8.encode("y")));
+            topic.restartReader(topic.position.withPositions(Map.of(0, intact)));
+            topic.readUntil(3);
+
+            topic.restartReader(topic.position.withPositions(loaded.position.positions()));
+            assertThatThrownBy(() -> topic.readUntil(3)).hasMessageContaining("offset 1 no longer has");
         }
     }
 
