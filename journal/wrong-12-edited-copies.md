@@ -15,14 +15,18 @@ edges and its 96 smallest runs. Only runs of distinct records count, so files wi
 lines within a quoted field counted as records. CSV records now come from the node's `CsvCursor`, and `JsonRecordScanner` follows
 the root's path. It also loaded an edited copy with `d = 1` for `d=1`; runs now hash the assignments' tokens.
 
-**Tests.** `RunSamplerTest`, `LoadAndSqlCommandTest.refusesCopiesThatShareRunsOfRows`, `refusesAppendedCopyWithAnotherHeaderOrJsonLayout` and
+Reordered rows have no common run. So a file also commits the label of its `RecordMultiset`, the count and the sum of its records'
+hashes. A file that repeats fewer than 16 distinct records has none, because unrelated ones can have equal counts.
+
+**Tests.** `RunSamplerTest`, `LoadAndSqlCommandTest.refusesReorderedCopy`, `refusesCopiesThatShareRunsOfRows`, `refusesAppendedCopyWithAnotherHeaderOrJsonLayout` and
 `loadsUnrelatedFilesWithFewDistinctRows`.
 
-**Cost.** Up to 10 more commits without rows for each file, and one request with about 140 lookups. A file that legitimately
+**Cost.** Up to 11 more commits without rows for each file, and one request with about 140 lookups. A file that legitimately
 repeats a run of rows, such as a daily snapshot without a date, needs `--label`.
 
 **What cannot be detected.** To recognize every excerpt of a loaded file is to answer membership for each of its rows, which takes
 state in proportion to the rows, and not a bounded number of labels. Even that would not decide it: tables allow equal rows, so
 a copied row and a new equal row are the same input. With 8 samples, a contiguous share `p` of a file is missed with probability
-`(1 - p)^8`. Reordered rows have no common run. Parquet is hashed only as a whole, because the command does not decode it.
+`(1 - p)^8`. A copy that is both reordered and edited has neither a common run nor the same
+sum; sampling single records instead would refuse unrelated files that share some rows. Parquet is hashed only as a whole, because the command does not decode it.
 Files of earlier releases get the new labels only when a rerun skips them.

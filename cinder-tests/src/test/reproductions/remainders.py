@@ -45,14 +45,14 @@ def cast_of_large_double(cluster: Cluster) -> str:
     return str(value)
 
 
-def reordered_file(cluster: Cluster) -> str:
+def short_excerpt(cluster: Cluster) -> str:
     client, lines = cluster.clients[0], [f"{index},{index * 7}\n" for index in range(1_000)]
-    client.execute_sql("CREATE TABLE reordered (id INT, quantity INT)")
-    for name, content in (("first", lines), ("second", reversed(lines))):
+    client.execute_sql("CREATE TABLE excerpts (id INT, quantity INT)")
+    for name, content in (("first", lines), ("second", lines[500:510])):
         path = cluster.root_directory / f"{name}.csv"
         path.write_text("".join(content))
-        subprocess.run(["bin/cinder", "load", "--dir", cluster.directory, "--table", f"{DATABASE}.reordered", path], capture_output=True)
-    row_count = count_rows(client, "reordered")
+        subprocess.run(["bin/cinder", "load", "--dir", cluster.directory, "--table", f"{DATABASE}.excerpts", path], capture_output=True)
+    row_count = count_rows(client, "excerpts")
     require(row_count == len(lines), f"row_count={row_count}, expected {len(lines)}")
     return str(row_count)
 
@@ -79,4 +79,4 @@ def abandoned_prepare(cluster: Cluster) -> str:
     return state
 
 
-run_cases([json_key_synonym, unrelated_similar_key, lone_grouping_point, cast_of_large_double, reordered_file, replay_under_new_label, abandoned_prepare])
+run_cases([json_key_synonym, unrelated_similar_key, lone_grouping_point, cast_of_large_double, short_excerpt, replay_under_new_label, abandoned_prepare])

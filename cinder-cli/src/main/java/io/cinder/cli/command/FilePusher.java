@@ -174,7 +174,8 @@ final class FilePusher {
             throw createConflict("It ends with the rows of a loaded file, as after an edit");
         }
         if (Iterables.any(runLabels, committed::contains)) {
-            throw createConflict("It contains consecutive rows of a loaded file, as after an edit");
+            throw createConflict(
+                    "It contains consecutive rows of a loaded file, as after an edit, or all its rows in another order");
         }
         if (!allowsReplacedFiles
                 && labelsByName.stream().map(FileLabels::pathLabel).anyMatch(committed::contains)) {

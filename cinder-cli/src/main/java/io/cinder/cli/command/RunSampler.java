@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /// Selects *runs* of consecutive records by which a later file is recognized as an edited copy: the first records, the
-/// last ones, and the runs with the smallest hashes, which do not depend on their position. Labels derive from the
-/// results, so these must never change.
+/// last ones, and the runs with the smallest hashes, which do not depend on their position. A [RecordMultiset] of the
+/// whole file counts as one more run. Labels derive from the results, so these must never change.
 ///
 /// A run counts only if its records all differ, because unrelated files with few distinct rows share runs by chance.
 final class RunSampler implements RecordScanner.Sink {
@@ -48,6 +48,7 @@ final class RunSampler implements RecordScanner.Sink {
     private final List<InputRecord> firstRecords = new ArrayList<>();
     private final Deque<InputRecord> lastRecords = new ArrayDeque<>();
     private final NavigableMap<Long, HashCode> samplesByRank = new TreeMap<>();
+    private final RecordMultiset allRecords = new RecordMultiset(RUN_RECORD_COUNT);
 
     private long recordCount;
     private long recordHash = FNV_OFFSET;
@@ -77,6 +78,10 @@ final class RunSampler implements RecordScanner.Sink {
         addEdgeRuns("last", List.copyOf(lastRecords).reversed(), 2, runs);
         samplesByRank.values().stream().limit(MARKED_SAMPLE_COUNT).forEach(runs.marked()::add);
         runs.checked().addAll(samplesByRank.values());
+        allRecords.computeHash(createHasher("multiset")).ifPresent(hash -> {
+            runs.marked().add(hash);
+            runs.checked().add(hash);
+        });
         return runs;
     }
 
@@ -110,6 +115,7 @@ final class RunSampler implements RecordScanner.Sink {
             return;
         }
         var record = new InputRecord(recordHash, recordBytes);
+        allRecords.addRecord(recordHash);
         recordHash = FNV_OFFSET;
         recordBytes = 0;
         if (++recordCount <= RUN_RECORD_COUNT) {
@@ -143,10 +149,14 @@ final class RunSampler implements RecordScanner.Sink {
         return records.stream().allMatch(seen::add);
     }
 
-    /// Equal records with other assignments, such as a constant date, are other rows.
     private HashCode hashRun(String kind, Collection<InputRecord> records) {
-        Hasher hasher = Hashing.sha256().newHasher().putString(kind + "/" + assignments + "/", UTF_8);
+        Hasher hasher = createHasher(kind);
         records.forEach(record -> hasher.putLong(record.hash()));
         return hasher.hash();
+    }
+
+    /// Equal records with other assignments, such as a constant date, are other rows.
+    private Hasher createHasher(String kind) {
+        return Hashing.sha256().newHasher().putString(kind + "/" + assignments + "/", UTF_8);
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +63,27 @@ class RunSamplerTest {
         assertThat(sampleRuns(CSV_ROWS, Map.of("columns", "id,name,d=1,e=2")))
                 .isEqualTo(sampleRuns(CSV_ROWS, Map.of("columns", "id, name, e = 2, `D` = 1")))
                 .doesNotContainAnyElementsOf(sampleRuns(CSV_ROWS, Map.of("columns", "id,name,d=2,e=2")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            csv  | %d,a
+            json | {"id":%d}
+            """)
+    void recognizesReorderedRecords(String format, String row) {
+        List<String> rows = (formatRows(row, 0, "\n") + "\n" + formatRows(row, 10, "\n"))
+                .lines()
+                .toList();
+
+        assertThat(sampleRuns(String.join("\n", rows.reversed()), Map.of("format", format)))
+                .containsAnyElementsOf(sampleRuns(String.join("\n", rows), Map.of("format", format)));
+    }
+
+    @Test
+    void distinguishesFilesWithEqualSumsOfFieldsOrEqualCountsOfFewRecords() {
+        assertThat(Stream.of("a,0\nb,0", "a,1\nb,1", "c,0\nc,3", "c,1\nc,2", "0\n0\n1\n1", "1\n1\n0\n0")
+                        .flatMap(text -> sampleRuns(text, Map.of()).stream()))
+                .doesNotHaveDuplicates();
     }
 
     private static String formatRows(String format, int firstId, String delimiter) {

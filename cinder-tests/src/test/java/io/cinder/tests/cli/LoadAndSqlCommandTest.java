@@ -161,6 +161,19 @@ class LoadAndSqlCommandTest {
     }
 
     @Test
+    void refusesReorderedCopy() throws IOException {
+        String rows = formatRows(1, 100);
+        loadFiles(writeFile("items.csv", rows));
+
+        assertThat(loadFiles(writeFile(
+                                "reversed.csv",
+                                String.join("\n", rows.lines().toList().reversed())))
+                        .text())
+                .contains("LABEL_CONFLICT");
+        assertThat(queryItems()).hasSize(100);
+    }
+
+    @Test
     void refusesAppendedCopyWithAnotherHeaderOrJsonLayout() throws IOException {
         loadFiles("-o", "skip_lines=2", writeFile("first.csv", "10:00\n\n" + formatRows(1, 1)));
         loadFiles(writeFile("first.json", "[{\"id\": 5}, {\"id\": 6}, {\"id\": 7}]"));
