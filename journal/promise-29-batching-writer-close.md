@@ -8,14 +8,15 @@
 
 **Cause.** `close` cannot know whether its block failed, and a rerun did not know where the short batch ended.
 
-**Fix.** After a conflict, the writer reads the label's row count, and pushes that many records under the label. The fingerprint
+**Fix.** After a conflict, the writer reads the size of the label's payload, and pushes that many bytes under the label. The fingerprint
 makes this a duplicate only for the same bytes, and the other records start the next batch. A closed writer refuses records.
 
-**Rejected.** A `close` that does not flush would silently drop the last batch of existing programs.
+**Rejected.** A `close` that does not flush would silently drop the last batch of existing programs. The first fix used the
+label's row count, which is not the record count after filtered or rejected rows, blank records or records with several rows.
 
 **Tests.** `BatchingWriterTest`, `CinderClientTest.resumesAfterBatchThatCloseEndedEarly` and `refusesRecordAfterClose`.
 
-**Cost.** A conflict takes a lookup and a second upload, and counts in the conflict metric although the writer continues.
+**Cost.** A conflict takes a lookup and a second upload, and counts in the conflict metric although the writer continues. From
+level 3, each label and its backup store the size, in up to 5 more bytes.
 
-**Remains.** If the short batch had filtered or rejected rows, blank records or records with several rows, its row count is not its
-record count, and the rerun gets `LABEL_CONFLICT` as before. A label does not store the size of its payload.
+**Remains.** A label that was committed before level 3 has no size, so the writer still tries its row count.

@@ -2,6 +2,7 @@ package io.cinder.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayDeque;
@@ -172,18 +173,26 @@ public final class BatchingWriter implements AutoCloseable {
         return client.pushBatch(new Push(config.database(), config.table(), label, body, config.options()));
     }
 
-    /// A run whose input failed has committed a short batch in [#close]. Returns the size of as many records as
-    /// `label` has rows, whose push is a duplicate only if they are that batch. Throws `failure` if there are no
-    /// such records.
+    /// A run whose input failed has committed a short batch in [#close]. Returns the size of the first records that
+    /// match the size of that batch, whose push is a duplicate only if they are that batch. Throws `failure` if
+    /// there are no such records.
     private int findShorterBatch(String label, ClientException failure) {
         if (!failure.getCode().equals("LABEL_CONFLICT")) {
             throw failure;
         }
-        long rowCount = client.readLoadedRowCount(config.database(), label);
-        if (rowCount == 0 || rowCount >= lastByteOffsets.cardinality()) {
+        JsonNode state = client.readLabel(config.database(), label);
+        long sizeBytes = state.has("loadBytes")
+                ? state.get("loadBytes").asLong() - header.getSizeBytes()
+                // A label from before feature level 3 has only its row count.
+                : lastByteOffsets.stream()
+                                .limit(state.path("loadedRows").asLong())
+                                .max()
+                                .orElse(-1)
+                        + 1;
+        if (sizeBytes <= 0 || sizeBytes >= batch.size() || !lastByteOffsets.get((int) sizeBytes - 1)) {
             throw failure;
         }
-        return lastByteOffsets.stream().skip(rowCount - 1).findFirst().orElseThrow() + 1;
+        return (int) sizeBytes;
     }
 
     private void checkOpen() {

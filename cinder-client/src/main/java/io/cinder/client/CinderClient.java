@@ -84,12 +84,7 @@ public final class CinderClient implements AutoCloseable {
         return readLabel(database, label).path("state").asText();
     }
 
-    /// Returns 0 if the label is not committed, or the node does not report its rows.
-    long readLoadedRowCount(String database, String label) {
-        return readLabel(database, label).path("loadedRows").asLong();
-    }
-
-    private JsonNode readLabel(String database, String label) {
+    JsonNode readLabel(String database, String label) {
         String path = "/api/%s/get_load_state?label=%s".formatted(encodeComponent(database), encodeComponent(label));
         return sendWithRetries(path, createRequest(), body -> body, ClientException::isRetryable);
     }

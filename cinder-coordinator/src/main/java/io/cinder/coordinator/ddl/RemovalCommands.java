@@ -29,6 +29,7 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.LoadCounters;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -113,7 +114,8 @@ public record RemovalCommands(
                     .addDelete(table, command, removals.getLastRemovalIndex(table.getId(), Long.MAX_VALUE));
         }
         if (label != null) {
-            labels.addLabel(table, label, requireNonNull(transactionId), command.fingerprint(), 0, List.of());
+            labels.addLabel(
+                    table, label, requireNonNull(transactionId), command.fingerprint(), LoadCounters.ZERO, List.of());
         }
         removals.addRemoval(table, removal);
     }

@@ -102,7 +102,8 @@ public final class LabelBackups {
                 tabletIds,
                 isLevel3
                         && label.hasAllPartitions()
-                        && tabletIds.size() == label.partitionKeys().size()));
+                        && tabletIds.size() == label.partitionKeys().size(),
+                isLevel3 ? label.inputBytes() : 0));
         labels.writeCommits(label.hash(), commits);
     }
 
@@ -157,7 +158,8 @@ public final class LabelBackups {
                 !isIntact,
                 status == RemovalStatus.CONFIRMED && !hasLaterRemoval,
                 isIntact ? partitionKeys : List.of(),
-                isIntact && commit.hasAllPartitions());
+                isIntact && commit.hasAllPartitions(),
+                commit.inputBytes());
     }
 
     /// Returns the snapshot times of the database's restored tables.

@@ -25,6 +25,7 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +63,7 @@ public final class LabelTable {
     /// @param earlierCommits those of other tables, newest first; their own lists are empty
     /// @param tabletIds one tablet of each partition that the load wrote; empty before feature level 3
     /// @param hasAllPartitions whether `tabletIds` is complete
+    /// @param inputBytes the size of the payload; 0 before feature level 3
     record CompactRecord(
             TransactionId transactionId,
             TableId tableId,
@@ -72,7 +74,8 @@ public final class LabelTable {
             long logTimeSeconds,
             List<CompactRecord> earlierCommits,
             List<TabletId> tabletIds,
-            boolean hasAllPartitions) {
+            boolean hasAllPartitions,
+            long inputBytes) {
         /// @param isPresent whether the partition of a tablet is in the table
         RemovalStatus getRemovalStatus(
                 long tableRemovalCount, DeletedLoads.View deletes, Predicate<TabletId> isPresent) {
@@ -104,7 +107,8 @@ public final class LabelTable {
                     logTimeSeconds,
                     earlierCommits,
                     tabletIds,
-                    hasAllPartitions);
+                    hasAllPartitions,
+                    inputBytes);
         }
 
         CompactRecord withEarlierCommits(List<CompactRecord> commits) {
@@ -118,7 +122,8 @@ public final class LabelTable {
                     logTimeSeconds,
                     commits,
                     tabletIds,
-                    hasAllPartitions);
+                    hasAllPartitions,
+                    inputBytes);
         }
 
         /// Returns this commit and the earlier ones.
@@ -198,6 +203,16 @@ public final class LabelTable {
         return loads;
     }
 
+    /// Returns the size of the payload with which `load` committed `label`, or 0 if that is unknown.
+    public long getInputBytes(DatabaseId databaseId, Label label, CommittedLoad load) {
+        return backups.getKeyDatabaseIds(databaseId).stream()
+                .flatMap(keyId -> readCommits(computeKey(keyId, label)).stream())
+                .filter(commit -> commit.transactionId().equals(load.transactionId()))
+                .mapToLong(CompactRecord::inputBytes)
+                .findFirst()
+                .orElse(0);
+    }
+
     private boolean isInTable(TabletId tabletId) {
         return tablets.findTablet(tabletId)
                 .filter(tablet -> !tablet.getPartition().isDropped())
@@ -217,13 +232,7 @@ public final class LabelTable {
 
     /// Records that `label` commits in the entry that is being applied.
     public void addLoad(TableState table, Label label, CommitTransaction commit) {
-        addLabel(
-                table,
-                label,
-                commit.transactionId(),
-                commit.fingerprint(),
-                commit.counters().loadedRowCount(),
-                commit.tablets());
+        addLabel(table, label, commit.transactionId(), commit.fingerprint(), commit.counters(), commit.tablets());
     }
 
     public void addLabel(
@@ -231,7 +240,7 @@ public final class LabelTable {
             Label label,
             TransactionId transactionId,
             Fingerprint fingerprint,
-            long rowCount,
+            LoadCounters counters,
             List<TabletManifest> parts) {
         boolean recordsPartitions = store.getFeatureLevel() >= FeatureLevel.LEVEL_3;
         NavigableMap<Long, TabletId> tabletIdsByKey = new TreeMap<>();
@@ -251,12 +260,13 @@ public final class LabelTable {
                 table.getId(),
                 fingerprint,
                 store.getLogIndex(),
-                rowCount,
+                counters.loadedRowCount(),
                 table.getRemovalCount(),
                 TimeUnit.MILLISECONDS.toSeconds(store.getLogTimeMillis()),
                 List.of(),
                 tabletIdsByKey.values().stream().limit(MAX_PARTITION_COUNT).toList(),
-                recordsPartitions && tabletIdsByKey.size() <= MAX_PARTITION_COUNT));
+                recordsPartitions && tabletIdsByKey.size() <= MAX_PARTITION_COUNT,
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? counters.inputBytes() : 0));
         writeCommits(key, commits);
     }
 

@@ -55,7 +55,10 @@ public final class TransactionReader {
                         || transactions
                                 .findLabelReservation(request.databaseId(), request.label())
                                 .isEmpty())) {
-            return new GetLabelState.Response(LabelState.VISIBLE, load.get());
+            return new GetLabelState.Response(
+                    LabelState.VISIBLE,
+                    load.get(),
+                    labels.getInputBytes(request.databaseId(), request.label(), load.get()));
         }
         List<OpenTransaction> attempts = transactions.copyAttempts(request.databaseId(), request.label());
         if (!attempts.isEmpty()) {

@@ -12,6 +12,7 @@ import java.util.List;
 /// @param dataRemoved as in `CommittedLoad`, like `removalConfirmed`
 /// @param partitionKeys the partitions that the load wrote, if `dataRemoved` is false
 /// @param hasAllPartitions whether `partitionKeys` is complete
+/// @param inputBytes the size of the payload; 0 if it is unknown
 public record BackupLabel(
         byte[] hash,
         TableId tableId,
@@ -21,4 +22,5 @@ public record BackupLabel(
         boolean dataRemoved,
         boolean removalConfirmed,
         List<Long> partitionKeys,
-        boolean hasAllPartitions) {}
+        boolean hasAllPartitions,
+        long inputBytes) {}

@@ -37,6 +37,7 @@ import java.util.Map;
 /// - Two-phase transactions: the table name of the begin, and the `prepared_timeout` of a begin or load.
 /// - File loads: `SourceFile.maxChangeTimeNanos`, and fingerprint version 2 with `SubmitFileLoad.version1Fingerprint`.
 /// - Revocations: they cancel backups, restores, and file loads that lose their `FileLoadSpec.sourceScope`.
+/// - Labels: `inputBytes`.
 /// - The load history: `EraseLoadErrors`.
 /// - The audit log: `BeginAudit.node`.
 /// - Routine loads: `RoutineLoadJob.columnTypes`, `Position.consumedRange`.

@@ -19,5 +19,10 @@ public record GetLabelState(
     }
 
     /// @param load not null if `state` is `VISIBLE`
-    public record Response(LabelState state, @Nullable CommittedLoad load) {}
+    /// @param inputBytes the size of the payload of `load`; 0 if it was committed before feature level 3
+    public record Response(LabelState state, @Nullable CommittedLoad load, long inputBytes) {
+        public Response(LabelState state, @Nullable CommittedLoad load) {
+            this(state, load, 0);
+        }
+    }
 }

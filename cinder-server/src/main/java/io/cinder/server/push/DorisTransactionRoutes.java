@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
-import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.TransactionStatus;
@@ -39,8 +39,10 @@ public final class DorisTransactionRoutes {
                         new CinderException(ErrorCode.INVALID_ARGUMENT, "The query parameter 'label' is required")));
         String databaseName = exchange.getPathParameter("database");
         LabelState state = gateway.readLabelState(exchange.getAccount(), databaseName, label);
-        CommittedLoad load = state == LabelState.VISIBLE ? gateway.readCommittedLoad(databaseName, label) : null;
-        exchange.sendJson(200, PushResponses.formatLabelState(state, load));
+        GetLabelState.Response response = state == LabelState.VISIBLE
+                ? gateway.readCommittedLoad(databaseName, label)
+                : new GetLabelState.Response(state, null);
+        exchange.sendJson(200, PushResponses.formatLabelState(state, response.load(), response.inputBytes()));
     }
 
     private void runOperation(HttpExchange exchange) {

@@ -81,7 +81,7 @@ final class PushResponses {
     }
 
     /// Doris clients read `data`, and StarRocks clients read `state`.
-    static Map<String, Object> formatLabelState(LabelState state, @Nullable CommittedLoad load) {
+    static Map<String, Object> formatLabelState(LabelState state, @Nullable CommittedLoad load, long inputBytes) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("code", 0);
         fields.put("msg", "success");
@@ -90,6 +90,9 @@ final class PushResponses {
         fields.put("data", getDorisName(state));
         if (load != null) {
             fields.put("loadedRows", load.rowCount());
+        }
+        if (inputBytes > 0) {
+            fields.put("loadBytes", inputBytes);
         }
         if (load != null && load.dataRemoved()) {
             fields.put("dataRemoved", true);

@@ -16,7 +16,6 @@ import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.load.transaction.TwoPhaseTransactions;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.metadata.MetadataClient;
-import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.twophase.Addressing;
@@ -142,11 +141,10 @@ public final class TransactionGateway {
     }
 
     /// Returns the commit of a label that [#readLabelState] has reported as `VISIBLE`.
-    @Nullable
-    CommittedLoad readCommittedLoad(String databaseName, Label label) {
+    GetLabelState.Response readCommittedLoad(String databaseName, Label label) {
         var request = new GetLabelState(
                 metadata.getCachedCatalog().getDatabase(databaseName).id(), label);
-        return awaitStep(() -> coordinator.call(request, LOOKUP_TIMEOUT)).load();
+        return awaitStep(() -> coordinator.call(request, LOOKUP_TIMEOUT));
     }
 
     TransactionStatus prepareTransaction(TransactionStatus status, Duration timeout, Addressing addressing) {

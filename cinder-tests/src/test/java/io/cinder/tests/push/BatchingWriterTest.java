@@ -10,9 +10,34 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class BatchingWriterTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "invalid", "", "100\n101"})
+    void resumesAfterShortBatchWhoseRecordIsNotOneRow(String firstRecord, TestCluster cluster) {
+        String database = cluster.createDatabase("CREATE TABLE numbers (n INT NOT NULL)");
+        var config = new BatchingWriter.Config(
+                database,
+                "numbers",
+                "input",
+                30,
+                Map.of("format", "csv_with_names", "where", "n >= 0", "max_filter_ratio", "1"));
+
+        for (int recordCount : List.of(2, 30, 30)) {
+            try (var writer = new BatchingWriter(cluster.getClient(), config)) {
+                List.of("n", firstRecord).forEach(writer::writeRecord);
+                IntStream.range(0, recordCount).mapToObj(String::valueOf).forEach(writer::writeRecord);
+            }
+        }
+
+        assertThat(cluster.queryRows(database, "SELECT n FROM numbers"))
+                .doesNotHaveDuplicates()
+                .containsAll(IntStream.range(0, 30).mapToObj(String::valueOf).toList());
+    }
+
     @Test
     void rerunsLoadEachRecordOnceAfterInputsThatEndedEarly(TestCluster cluster) {
         String database = cluster.createDatabase("CREATE TABLE numbers (n INT)");
