@@ -12,7 +12,9 @@
 | `2027-01-08 INFO started` failed a tolerant JSON load | `2027` counted as a record | Text after a value makes its whole line malformed |
 | A type length of 0 gave status 500 | Pages were opened outside the translation of failures | They are inside |
 
-**Remaining.** The first frame chooses the LZ4 reader, so linked blocks after a frame of independent ones are refused.
+**Later finds.** The first frame chose the LZ4 reader, so linked blocks after a frame of independent ones were refused.
+`Lz4InputStream` now chooses it for each frame. An invalid row that the filter had excluded was also counted as rejected if its
+Kafka record was malformed; `BatchBuilder` now counts it once (`EventEncoderTest.countsExcludedInvalidRowOfMalformedRecordOnce`).
 
 **Test.** `WriterVariantsTest`, `ChunkEncodingTest`, `RepeatedStringsTest.computesMoreStringsThanOneSliceMayHave` and
 `AmbiguousInputTest.rejectsMalformedLineThatStartsWithAValidValue`.

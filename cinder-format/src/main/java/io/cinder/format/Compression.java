@@ -4,12 +4,9 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.util.zip.InflaterInputStream;
-import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 
 /// The compression of a whole input.
 public enum Compression {
@@ -24,9 +21,6 @@ public enum Compression {
 
     /// Bounds the native memory of a stream to 32 MiB, which covers every compression level up to 20.
     private static final int MAX_ZSTD_WINDOW_BITS = 25;
-
-    private static final int LZ4_FLAGS_OFFSET = 4;
-    private static final int LZ4_INDEPENDENT_BLOCKS_FLAG = 0x20;
 
     private final int maxBlockBytes;
 
@@ -69,19 +63,9 @@ public enum Compression {
                 yield new ZstdInputStreamNoFinalizer(source, RecyclingBufferPool.INSTANCE)
                         .setLongMax(MAX_ZSTD_WINDOW_BITS);
             }
-            case LZ4 -> openLz4Stream(source);
+            case LZ4 -> new Lz4InputStream(source);
             case BZIP2 -> new BZip2CompressorInputStream(source, true);
         };
-    }
-
-    /// Only Commons Compress reads linked blocks, which liblz4 writes by default. lz4-java is faster for the others.
-    private static InputStream openLz4Stream(InputStream source) throws IOException {
-        var input = new PushbackInputStream(source, LZ4_FLAGS_OFFSET + 1);
-        byte[] header = input.readNBytes(LZ4_FLAGS_OFFSET + 1);
-        input.unread(header);
-        return header.length > LZ4_FLAGS_OFFSET && (header[LZ4_FLAGS_OFFSET] & LZ4_INDEPENDENT_BLOCKS_FLAG) == 0
-                ? new FramedLZ4CompressorInputStream(input, /* decompressConcatenated= */ true)
-                : new LZ4FrameInputStream(input);
     }
 
     /// Adds the checks at the end of the stream that `InflaterInputStream` omits.

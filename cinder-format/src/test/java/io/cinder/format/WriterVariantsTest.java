@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,14 @@ class WriterVariantsTest {
         byte[] bytes = frame.toByteArray();
 
         assertThat(decodeLz4(Bytes.concat(bytes, bytes))).isEqualTo(Bytes.concat(text, text));
+        var independent = new ByteArrayOutputStream();
+        try (var output = new LZ4FrameOutputStream(independent)) {
+            output.write(text);
+        }
+        byte[] skippable = {0x53, 0x2a, 0x4d, 0x18, 2, 0, 0, 0, 7, 7};
+        assertThat(decodeLz4(Bytes.concat(
+                        independent.toByteArray(), bytes, skippable, independent.toByteArray(), skippable)))
+                .isEqualTo(Bytes.concat(text, text, text));
         for (int length = 1; length < bytes.length; length++) {
             byte[] truncated = Bytes.concat(bytes, Arrays.copyOf(bytes, length));
             assertThatThrownBy(() -> decodeLz4(truncated))
