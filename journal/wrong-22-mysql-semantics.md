@@ -38,4 +38,6 @@ MySQL's parsing from left to right: it would have changed `930` for `%H%i`, whic
 **Cost.** Before level 3, the corrected functions run on the node that received the query, and a `DELETE` with one is refused.
 
 **Remains.** A `DELETE` that 0.2.0 stored keeps its results.
-An executable comment within an expression of a Kafka job of 0.2.0 becomes active.
+
+**Later find.** This fix activated the executable comments in the expressions of a Kafka job of 0.2.0. Statements now store them
+expanded, and `JobExpressions` disables those of a stored job (`EventEncoderTest.ignoresExecutableCommentUnlessItsStatementExpandedIt`).

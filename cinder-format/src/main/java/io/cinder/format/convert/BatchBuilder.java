@@ -39,6 +39,8 @@ public final class BatchBuilder {
     private final RejectionLog rejections = new RejectionLog();
     /// Rows that stay in the vectors until [#finishBatch] removes them all in one pass.
     private final BitSet discardedRows = new BitSet();
+    /// Those of `discardedRows` that the [RowExclusion] has counted.
+    private final BitSet excludedRows = new BitSet();
     private final InvalidRows invalidRows = new InvalidRows();
     private RowExclusion exclusion = RowExclusion.NONE;
     private int rowCount;
@@ -68,7 +70,10 @@ public final class BatchBuilder {
     }
 
     public void setExclusion(RowExclusion exclusion) {
-        this.exclusion = exclusion;
+        this.exclusion = (rows, row, invalidColumns) -> {
+            excludedRows.set(row, exclusion.excludeRow(rows, row, invalidColumns));
+            return excludedRows.get(row);
+        };
     }
 
     /// Passes the offset of the last record of each block to `onProgress`, before the next block is read.
@@ -113,11 +118,12 @@ public final class BatchBuilder {
     /// Removes the rows of the last message, which has a syntax error, and counts each of its rows as rejected once.
     public void rejectMessage(int start, int end, String cause) {
         convertBlock();
-        for (int row = rowCount - 1; row >= 0 && workspace.getRowOffset(row) >= start; row--) {
-            discardedRows.set(row);
-        }
         int uncountedRowCount =
                 tokenizer.countMalformedRows(source.buffer(), start, end) - rejections.getMessageRowCount();
+        for (int row = rowCount - 1; row >= 0 && workspace.getRowOffset(row) >= start; row--) {
+            discardedRows.set(row);
+            uncountedRowCount -= excludedRows.get(row) ? 1 : 0;
+        }
         rejections.addRows(
                 start,
                 Math.max(uncountedRowCount, 1),
@@ -171,6 +177,7 @@ public final class BatchBuilder {
         batch.clear();
         writers.clear();
         discardedRows.clear();
+        excludedRows.clear();
         rowCount = 0;
         internerCount = 0;
     }

@@ -61,7 +61,8 @@ public final class EventEncoder {
     /// @param columnNames the columns of the table when the job was created; empty for the current columns
     public static RowMapping createMapping(
             RoutineLoadSpec spec, List<String> columnNames, TableDefinition table, Instant currentTime) {
-        InputOptions options = InputOptions.parse(spec.properties(), InputDialect.NATIVE);
+        InputOptions options =
+                InputOptions.parse(JobExpressions.disableComments(spec.properties()), InputDialect.NATIVE);
         boolean isPositional =
                 options.format() == InputFormat.CSV || !options.jsonPaths().isEmpty();
         boolean columnsChanged = !columnNames.isEmpty()

@@ -13,6 +13,7 @@ import io.cinder.load.transform.RowMapping;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
+import io.cinder.protocol.transaction.LoadCounters;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -67,5 +68,46 @@ class EventEncoderTest {
         }
 
         assertThat(position).isEqualTo(batch.getEnd());
+    }
+
+    @Test
+    void countsExcludedInvalidRowOfMalformedRecordOnce() {
+        LoadCounters counters = encodeValue(
+                Map.of("format", "json", "columns", "day,kind", "preceding_filter", "kind = 'row'"),
+                "[{\"day\":\"x\",\"kind\":\"trailer\"},{\"day\":\"2027-01-01\",\"kind\":\"row\"},{\"day\":]");
+
+        assertThat(counters.loadedRowCount()).isZero();
+        assertThat(counters.getTotalRowCount()).isEqualTo(3);
+    }
+
+    @Test
+    void ignoresExecutableCommentUnlessItsStatementExpandedIt() {
+        Map<String, String> properties = Map.of("where", "YEAR(day) > 2000 /*!50000 AND MONTH(day) = 1 */ AND TRUE");
+        String value = "2027-01-01\n2027-02-01";
+
+        assertThat(encodeValue(properties, value).loadedRowCount()).isEqualTo(2);
+        assertThat(encodeValue(JobExpressions.expandComments(properties), value).loadedRowCount())
+                .isEqualTo(1);
+    }
+
+    private static LoadCounters encodeValue(Map<String, String> properties, String value) {
+        var spec = new RoutineLoadSpec(
+                "topic",
+                "",
+                List.of(),
+                1,
+                new RoutineLoadSpec.ErrorTolerance(Long.MAX_VALUE, 1, 1),
+                properties,
+                Map.of());
+        var batch = new EventBatch(new TopicOffsets("topic", Map.of(0, TopicOffsets.Position.of(0))));
+        batch.addEvent(new EventBatch.Event(0, 0, 0, 0), UTF_8.encode(value));
+        batch.advancePartition(0, 1, 0);
+        return new EventEncoder(new TaskWorkspace(1 << 20))
+                .encodeEvents(
+                        new PendingEvents(batch),
+                        EventEncoder.createMapping(spec, List.of(), TABLE, Instant.EPOCH),
+                        spec.errorTolerance(),
+                        10)
+                .counters();
     }
 }

@@ -7,6 +7,7 @@ import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.load.routine.EventEncoder;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.FieldTypeCheck;
+import io.cinder.load.routine.JobExpressions;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
@@ -92,8 +93,8 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         Map<String, String> sourceProperties =
                 cipher.encryptValues(statement.settings().sourceProperties(), KafkaSettings::isSecret);
         StartProperties start = StartProperties.extractFrom(sourceProperties);
-        RoutineLoadSpec spec =
-                RoutineLoadProperties.parseSpec(statement.settings().properties(), sourceProperties);
+        RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
+                JobExpressions.expandComments(statement.settings().properties()), sourceProperties);
         JobOptions.checkEnabled(spec.properties(), context);
         StartTimeParser timeParser = createTimeParser(
                 EventEncoder.createMapping(spec, List.of(), table.definition(), Instant.now()), context);
@@ -130,7 +131,9 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         RoutineLoadSpec previous = current.getJob().spec();
         KafkaSettings.checkPasswordRestated(previous.sourceProperties(), sourceChanges);
         RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
-                mergeProperties(previous.properties(), statement.settings().properties()),
+                mergeProperties(
+                        previous.properties(),
+                        JobExpressions.expandComments(statement.settings().properties())),
                 mergeProperties(previous.sourceProperties(), sourceChanges));
         JobOptions.checkEnabled(spec.properties(), context);
         RowMapping mapping = EventEncoder.createMapping(

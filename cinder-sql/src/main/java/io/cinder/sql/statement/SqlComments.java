@@ -35,7 +35,7 @@ public final class SqlComments {
     }
 
     /// Replaces the delimiters of executable comments by spaces, so that any part of the text can be parsed again.
-    static String expandComments(String sql) {
+    public static String expandComments(String sql) {
         if (!sql.contains("/*!")) {
             return sql;
         }
