@@ -7,12 +7,14 @@ Found by independent tests of sources and of library assumptions, run by models.
 | The limit on parsed rows counted records, which can have any number of rows | The parser passes on bounded batches. It checks a record's syntax before it passes on a part of it | `MalformedRecordCountTest.passesOnlyValidMessagesInBoundedBatches` |
 | The client allocates a decompressed record of any size | `ValueIterator` decodes the batches, and skips an oversized value. The job pauses exactly before it, and can start after it | `KafkaEventLogTest.stopsAtOversizedCompressedRecordAndCanStartAfterIt` |
 | Headers raised the size limit of a poll, or were not counted | Keys and headers are never allocated | `KafkaEventLogTest.readsValuesBetweenKeysAndHeaders` |
+| The client decompresses a whole batch of the formats before Kafka 0.11 | `LegacyBatch` finds its offsets in one pass, and `ValueIterator` decodes it in a second | `ValueIteratorTest` |
+| librdkafka's Snappy batch is one block, which is decompressed whole | Its size is read first. It is charged, or the job pauses before it | `ValueIteratorTest` |
+| The part of a response or value beyond the batch size was not reserved, so many jobs exhausted a heap together | `ConsumerMemory` charges it to the node's `LargeRecordBudget` before the allocation. The oldest consumer may exceed that, and closes after a batch if others wait | `KafkaEventLogTest.readersOfLargeRecordsAlternateWithinOneBudget` |
+| An idle consumer kept its last response and value | `ConsumerNetwork` drops them | None |
 
 A batch whose segments do not fit in memory is halved.
 
 **Rejected.** The client's own decoder with a size limit: it cannot pass an oversized record, and it creates an object for each header.
 
-**What remains.** A compressed batch in the message formats before Kafka 0.11 has a limit for each record, but not for their sum. The
-part of a record beyond the batch size is not reserved, so many jobs that all read records near the limit can still exhaust a heap.
-
-**Cost.** A value is limited to 1/32 of the heap, and at least 16 MiB. Uncompressed values are copied once more.
+**Cost.** A value is limited to 1/32 of the heap, and at least 16 MiB. Uncompressed values are copied once more. Jobs with large
+records run one after another on a node, and each then reads its last loaded record again. Old batches are decompressed twice.

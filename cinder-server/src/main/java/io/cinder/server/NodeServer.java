@@ -1,10 +1,12 @@
 package io.cinder.server;
 
 import io.cinder.core.batch.VectorSupport;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.format.NativeCodec;
 import io.cinder.load.Loader;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.kafka.KafkaEventLog;
+import io.cinder.load.kafka.LargeRecordBudget;
 import io.cinder.load.pipeline.RowPathWarmUp;
 import io.cinder.load.push.PushService;
 import io.cinder.load.routine.EventLog;
@@ -90,6 +92,7 @@ public final class NodeServer {
 
     private final Loader loader;
     private final PropertyCipher cipher;
+    private final LargeRecordBudget largeRecordBudget;
     private final FileSource.Factory fileSources;
     private final PushService pushes;
     private final DistributedQueryEngine engine;
@@ -97,6 +100,7 @@ public final class NodeServer {
     private NodeServer(ServerProcess process, NodeOptions options) throws IOException {
         this.process = process;
         this.options = options;
+        largeRecordBudget = new LargeRecordBudget(process.environment.memory().getPool(MemoryShare.LOAD));
         cipher = new PropertyCipher(options.clusterSecret);
         FileSource.Factory plaintextSources = FileSource.createFactory(options.importDirectory);
         fileSources = properties -> plaintextSources.openSource(cipher.decryptValues(properties));
@@ -222,7 +226,7 @@ public final class NodeServer {
     }
 
     private EventLog connectToKafka(RoutineLoadSpec spec) {
-        return new KafkaEventLog(spec, cipher::decryptValues, process.environment.scheduler());
+        return new KafkaEventLog(spec, cipher::decryptValues, process.environment.scheduler(), largeRecordBudget);
     }
 
     private void registerRoutes(Router router, StatementService statements) throws IOException {

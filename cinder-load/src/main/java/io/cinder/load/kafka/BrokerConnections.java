@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.common.network.ChannelBuilder;
@@ -81,6 +82,9 @@ final class BrokerConnections {
 
         private void startResponse(int sizeBytes) throws IOException {
             if (sizeBytes >= 0 && sizeBytes <= maxResponseBytes) {
+                long startNanos = System.nanoTime();
+                onResponse.accept(nodeId, sizeBytes);
+                excludeWait(System.nanoTime() - startNanos);
                 remainingBytes = sizeBytes;
                 hasResponse = true;
                 failuresByNodeId.remove(nodeId);
@@ -96,12 +100,15 @@ final class BrokerConnections {
     }
 
     private final int maxResponseBytes;
+    private final ObjIntConsumer<String> onResponse;
     private final Map<String, Connection> connectionsByNodeId = new HashMap<>();
     private final Map<String, String> failuresByNodeId = new ConcurrentHashMap<>();
     private @Nullable String oversizedResponse;
     private long receivedBytes;
 
-    BrokerConnections(int maxResponseBytes) {
+    /// @param onResponse gets the node ID and the size of each response before the client allocates it
+    BrokerConnections(int maxResponseBytes, ObjIntConsumer<String> onResponse) {
+        this.onResponse = onResponse;
         this.maxResponseBytes = maxResponseBytes;
     }
 
@@ -135,6 +142,19 @@ final class BrokerConnections {
 
     Optional<String> findOversizedResponse() {
         return Optional.ofNullable(oversizedResponse);
+    }
+
+    boolean isReceiving() {
+        return connectionsByNodeId.values().stream()
+                .anyMatch(connection -> connection.remainingBytes > 0 && connection.isOpen());
+    }
+
+    /// Excludes a time in which the client did not read from the silence of all connections.
+    private void excludeWait(long durationNanos) {
+        connectionsByNodeId
+                .values()
+                .forEach(connection -> connection.lastActivityNanos +=
+                        Math.min(durationNanos, System.nanoTime() - connection.lastActivityNanos));
     }
 
     long getReceivedBytes() {

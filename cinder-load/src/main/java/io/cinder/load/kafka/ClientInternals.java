@@ -63,7 +63,10 @@ final class ClientInternals {
     }
 
     static <T> void replaceField(Object owner, String name, Class<T> type, UnaryOperator<T> replacement) {
-        T value = replacement.apply(type.cast(readField(owner, name)));
+        writeField(owner, name, replacement.apply(type.cast(readField(owner, name))));
+    }
+
+    static void writeField(Object owner, String name, @Nullable Object value) {
         try {
             getField(owner, name).set(owner, value);
         } catch (ReflectiveOperationException failure) {
@@ -89,9 +92,16 @@ final class ClientInternals {
     }
 
     private static Field getField(Object owner, String name) throws NoSuchFieldException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
+        for (Class<?> type = owner.getClass(); type != null; type = type.getSuperclass()) {
+            try {
+                Field field = type.getDeclaredField(name);
+                field.setAccessible(true);
+                return field;
+            } catch (NoSuchFieldException _) {
+                // A superclass may declare it.
+            }
+        }
+        throw new NoSuchFieldException(name);
     }
 
     private static LinkageError createAccessError(Object owner, String name, Exception cause) {

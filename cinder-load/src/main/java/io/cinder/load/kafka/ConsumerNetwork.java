@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.routine.RecordChecksum;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.CompletedFetch;
 import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
 import org.apache.kafka.clients.consumer.internals.RequestFuture;
 import org.apache.kafka.common.Node;
@@ -39,8 +41,9 @@ final class ConsumerNetwork {
     private final String topic;
     private final ConsumerNetworkClient requests;
     private final Metadata metadata;
-    private final BrokerConnections connections =
-            new BrokerConnections(ValueIterator.MAX_VALUE_BYTES + RESPONSE_MARGIN_BYTES);
+    private final BrokerConnections connections;
+    private final ConsumerMemory memory;
+    private final Object fetchBuffer;
     private final Map<TopicPartition, BrokerConnections.Connection> connectionsByPartition = new HashMap<>();
     /// The leader epoch that the consumer knew at its last fetch response.
     private final Map<TopicPartition, Integer> fetchEpochsByPartition = new HashMap<>();
@@ -51,9 +54,13 @@ final class ConsumerNetwork {
     private final Map<TopicPartition, Records> firstRecordsByPartition = new HashMap<>();
 
     /// @param consumer has made no request yet
-    ConsumerNetwork(KafkaConsumer<?, ?> consumer, String topic) {
+    ConsumerNetwork(KafkaConsumer<?, ?> consumer, String topic, ConsumerMemory memory) {
+        this.memory = memory;
+        connections =
+                new BrokerConnections(ValueIterator.MAX_VALUE_BYTES + RESPONSE_MARGIN_BYTES, memory::reserveResponse);
         this.topic = topic;
         Object delegate = ClientInternals.readField(consumer, "delegate");
+        fetchBuffer = ClientInternals.readField(ClientInternals.readField(delegate, "fetcher"), "fetchBuffer");
         metadata = (Metadata) ClientInternals.readField(delegate, "metadata");
         requests = (ConsumerNetworkClient) ClientInternals.readField(delegate, "client");
         ClientInternals.replaceField(requests, "client", KafkaClient.class, client -> {
@@ -73,6 +80,22 @@ final class ConsumerNetwork {
         return partitions;
     }
 
+    /// Follows each poll. The consumer would keep its last response for as long as the topic is idle.
+    void releaseConsumedResponses() {
+        memory.checkNotRefused();
+        if (!memory.hasCharge()
+                || (ClientInternals.readField(fetchBuffer, "nextInLineFetch") instanceof CompletedFetch current
+                        && !current.isConsumed())) {
+            return;
+        }
+        ClientInternals.writeField(fetchBuffer, "nextInLineFetch", null);
+        if (((Collection<?>) ClientInternals.readField(fetchBuffer, "completedFetches")).isEmpty()
+                && !connections.isReceiving()
+                && !hasUnhandledResponse()) {
+            memory.releaseBuffers();
+        }
+    }
+
     /// Prepares [#takeDeletedRecord] for an `offset` before the start of the log.
     void watchDeletedRecord(TopicPartition partition, long offset) {
         deletedOffsetsByPartition.put(partition, offset);
@@ -85,7 +108,8 @@ final class ConsumerNetwork {
         Records records = firstRecordsByPartition.remove(partition);
         return records == null
                 ? Optional.empty()
-                : ValueIterator.findInFirstBatch(records, requireNonNull(deletedOffsetsByPartition.remove(partition)));
+                : ValueIterator.findInFirstBatch(
+                        records, requireNonNull(deletedOffsetsByPartition.remove(partition)), memory);
     }
 
     long getReceivedBytes() {
@@ -148,6 +172,11 @@ final class ConsumerNetwork {
                                 .flatMap(candidate -> candidate.leaderEpoch);
     }
 
+    /// A poll that returns records leaves the responses of its last network step to the next one.
+    private boolean hasUnhandledResponse() {
+        return !((Collection<?>) ClientInternals.readField(requests, "pendingCompletion")).isEmpty();
+    }
+
     /// The consumer handles the responses only after this returns.
     private List<ClientResponse> pollResponses(KafkaClient client, long timeoutMillis, long nowMillis) {
         List<ClientResponse> responses = client.poll(timeoutMillis, nowMillis);
@@ -169,7 +198,7 @@ final class ConsumerNetwork {
         if (deletedOffsetsByPartition.containsKey(partition) && !Iterables.isEmpty(records.batches())) {
             firstRecordsByPartition.putIfAbsent(partition, records);
         }
-        data.setRecords(ValueIterator.wrapRecords(records));
+        data.setRecords(ValueIterator.wrapRecords(records, memory));
         metadata.currentLeader(partition).epoch.ifPresent(epoch -> fetchEpochsByPartition.put(partition, epoch));
         if (data.errorCode() == Errors.NONE.code()) {
             BrokerConnections.Connection previous = connectionsByPartition.put(partition, connection);

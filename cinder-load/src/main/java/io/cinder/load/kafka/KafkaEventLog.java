@@ -3,6 +3,7 @@ package io.cinder.load.kafka;
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryPool;
 import io.cinder.load.routine.EventBatch;
 import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.RecordChecksum;
@@ -28,13 +29,24 @@ public final class KafkaEventLog implements EventLog {
     private final RoutineLoadSpec spec;
     private final UnaryOperator<Map<String, String>> decryptor;
     private final Executor eventLoop;
+    private final LargeRecordBudget budget;
     private final ExecutorService clientThread;
     // Confined to the client thread, and created there because their constructors resolve host names.
     private @Nullable TopicAdmin admin;
     private @Nullable PartitionReader reader;
 
-    /// @param decryptor decrypts the secrets among the source properties
+    /// Creates a connection that shares its memory with no other.
     public KafkaEventLog(RoutineLoadSpec spec, UnaryOperator<Map<String, String>> decryptor, Executor eventLoop) {
+        this(spec, decryptor, eventLoop, new LargeRecordBudget(MemoryPool.createRoot("kafka", 0)));
+    }
+
+    /// @param decryptor decrypts the secrets among the source properties
+    public KafkaEventLog(
+            RoutineLoadSpec spec,
+            UnaryOperator<Map<String, String>> decryptor,
+            Executor eventLoop,
+            LargeRecordBudget budget) {
+        this.budget = budget;
         this.spec = spec;
         this.decryptor = decryptor;
         this.eventLoop = eventLoop;
@@ -54,14 +66,18 @@ public final class KafkaEventLog implements EventLog {
 
     @Override
     public CompletableFuture<Map<Integer, RecordChecksum>> readPrecedingRecords(Map<Integer, Long> startOffsets) {
-        return submitCall(() -> PrecedingRecords.readChecksums(decryptSpec(), startOffsets));
+        return submitCall(() -> {
+            try (ConsumerMemory memory = openMemory()) {
+                return PrecedingRecords.readChecksums(decryptSpec(), startOffsets, memory);
+            }
+        });
     }
 
     @Override
     public CompletableFuture<EventBatch> fetchBatch(TopicOffsets start, int maxBytes) {
         return submitCall(() -> {
             if (reader == null) {
-                reader = new PartitionReader(decryptSpec(), getAdmin(), start, maxBytes);
+                reader = new PartitionReader(decryptSpec(), getAdmin(), start, maxBytes, openMemory());
                 // A consumer that cannot reach its brokers only returns nothing, so this request reports the cause.
                 getAdmin().describeTopic().checkIdentity(start);
             }
@@ -82,7 +98,12 @@ public final class KafkaEventLog implements EventLog {
         if (!clientThread.isShutdown()) {
             clientThread.execute(this::closeClients);
             clientThread.shutdown();
+            budget.notifyCancellation();
         }
+    }
+
+    private ConsumerMemory openMemory() {
+        return new ConsumerMemory(budget, clientThread::isShutdown);
     }
 
     private void closeClients() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -29,21 +30,33 @@ final class PartitionReader implements AutoCloseable {
     private static final int BATCHES_PER_IDLE_CHECK = 5;
 
     private final TopicAdmin admin;
-    private final ResumingConsumer consumer;
+    private final ConsumerMemory memory;
+    private final Supplier<ResumingConsumer> consumerFactory;
+    private @Nullable ResumingConsumer currentConsumer;
+    private boolean consumerHasProgress;
     private TopicOffsets position;
     private long batchCount;
     private @Nullable OffsetOutOfRangeException discontinuity;
 
-    PartitionReader(RoutineLoadSpec spec, TopicAdmin admin, TopicOffsets start, int maxFetchBytes) {
+    PartitionReader(
+            RoutineLoadSpec spec, TopicAdmin admin, TopicOffsets start, int maxFetchBytes, ConsumerMemory memory) {
+        this.memory = memory;
         this.admin = admin;
         position = start;
-        consumer = new ResumingConsumer(spec, start, maxFetchBytes, admin::findTombstoneRetention);
+        consumerFactory =
+                () -> new ResumingConsumer(spec, position, maxFetchBytes, admin::findTombstoneRetention, memory);
+        currentConsumer = consumerFactory.get();
     }
 
     EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
         checkState(start.equals(position), "start=%s is not the end of the previous batch, %s", start, position);
         EventBatch batch = new EventBatch(start);
         batch.setReadTime(System.currentTimeMillis());
+        memory.startBatch(maxBytes);
+        ResumingConsumer consumer = acquireConsumer();
+        if (consumer == null) {
+            return batch;
+        }
         long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
         while (discontinuity == null
                 && consumer.findOversizedRecord().isEmpty()
@@ -77,13 +90,37 @@ final class PartitionReader implements AutoCloseable {
                             + ". Give the nodes a larger heap, or skip it with ALTER ROUTINE LOAD and \"force\" = \"true\", and resume");
         }
         consumer.findOutage().ifPresent(batch::setOutage);
+        consumerHasProgress |= batch.hasProgress();
         position = batch.getEnd();
         return batch;
     }
 
     @Override
     public void close() {
-        consumer.close();
+        try (memory) {
+            closeConsumer();
+        }
+    }
+
+    /// Returns null while this reader releases its memory for another. Otherwise, a backlog of large records would keep
+    /// that memory until it ends.
+    private @Nullable ResumingConsumer acquireConsumer() {
+        if (consumerHasProgress && discontinuity == null && memory.isBlockingOthers()) {
+            closeConsumer();
+            memory.releaseBuffers();
+        }
+        if (currentConsumer == null && !memory.hasCharge()) {
+            currentConsumer = consumerFactory.get();
+        }
+        return currentConsumer;
+    }
+
+    private void closeConsumer() {
+        if (currentConsumer != null) {
+            currentConsumer.close();
+            currentConsumer = null;
+            consumerHasProgress = false;
+        }
     }
 
     private String describeDiscontinuity(OffsetOutOfRangeException exception)

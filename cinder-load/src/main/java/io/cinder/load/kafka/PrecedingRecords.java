@@ -31,7 +31,8 @@ final class PrecedingRecords {
     private PrecedingRecords() {}
 
     /// Omits the partitions that have no such record.
-    static Map<Integer, RecordChecksum> readChecksums(RoutineLoadSpec spec, Map<Integer, Long> startOffsets) {
+    static Map<Integer, RecordChecksum> readChecksums(
+            RoutineLoadSpec spec, Map<Integer, Long> startOffsets, ConsumerMemory memory) {
         Map<TopicPartition, Long> pending = new HashMap<>();
         startOffsets.forEach((partition, offset) -> pending.put(new TopicPartition(spec.topic(), partition), offset));
         pending.values().removeIf(offset -> offset == 0);
@@ -44,7 +45,8 @@ final class PrecedingRecords {
                 KafkaSettings.createConsumerSettings(spec.sourceProperties(), MAX_FETCH_BYTES),
                 new ByteBufferDeserializer(),
                 deserializer)) {
-            var network = new ConsumerNetwork(consumer, spec.topic());
+            var network = new ConsumerNetwork(consumer, spec.topic(), memory);
+            memory.startBatch(MAX_FETCH_BYTES);
             Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(pending.keySet());
             seekBeforeStart(consumer, pending, firstOffsets);
             Map<TopicPartition, Long> searchedCounts = new HashMap<>();
@@ -52,6 +54,7 @@ final class PrecedingRecords {
                 deserializer.startPoll(MAX_FETCH_BYTES);
                 long receivedBytes = network.getReceivedBytes();
                 ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(KafkaSettings.REQUEST_TIMEOUT);
+                network.releaseConsumedResponses();
                 if (network.findOversizedResponse().isPresent()) {
                     // The start may be the one that skips that batch.
                     pending.keySet().forEach(partition -> checksums.remove(partition.partition()));

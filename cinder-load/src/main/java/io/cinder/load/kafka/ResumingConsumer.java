@@ -48,14 +48,15 @@ final class ResumingConsumer implements AutoCloseable {
             RoutineLoadSpec spec,
             TopicOffsets start,
             int maxFetchBytes,
-            Supplier<Optional<Duration>> tombstoneRetention) {
+            Supplier<Optional<Duration>> tombstoneRetention,
+            ConsumerMemory memory) {
         topic = spec.topic();
         this.tombstoneRetention = tombstoneRetention;
         consumer = new KafkaConsumer<>(
                 KafkaSettings.createConsumerSettings(spec.sourceProperties(), maxFetchBytes),
                 new ByteBufferDeserializer(),
                 deserializer);
-        network = new ConsumerNetwork(consumer, topic);
+        network = new ConsumerNetwork(consumer, topic, memory);
         consumer.assign(start.positions().keySet().stream()
                 .map(partition -> new TopicPartition(topic, partition))
                 .toList());
@@ -105,6 +106,7 @@ final class ResumingConsumer implements AutoCloseable {
                 addRecords(partition, records.records(partition), next, batch);
             }
         });
+        network.releaseConsumedResponses();
         // A log that ends just before the stored position returns neither a record nor an error.
         List<TopicPartition> endedPartitions = uncheckedPositions.keySet().stream()
                 .filter(partition -> consumer.currentLag(partition).orElse(Long.MAX_VALUE) <= 0)

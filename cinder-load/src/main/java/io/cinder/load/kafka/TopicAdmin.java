@@ -38,7 +38,7 @@ final class TopicAdmin implements AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
     private final String topic;
-    private final BrokerConnections connections = new BrokerConnections(MAX_RESPONSE_BYTES);
+    private final BrokerConnections connections = new BrokerConnections(MAX_RESPONSE_BYTES, (_, _) -> {});
     private final Admin admin;
 
     TopicAdmin(RoutineLoadSpec spec) {

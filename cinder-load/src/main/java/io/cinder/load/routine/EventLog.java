@@ -62,7 +62,7 @@ public interface EventLog {
     /// Reads committed records from `start` on, until they have `maxBytes` or a short time has passed.
     ///
     /// After the first call, `start` is the [EventBatch#getEnd] of the previous result, because the log reads
-    /// ahead.
+    /// ahead. The caller has released all results before that one.
     CompletableFuture<EventBatch> fetchBatch(TopicOffsets start, int maxBytes);
 
     /// Copies offsets to a consumer group for lag monitors. Cinder never reads them back.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import io.cinder.core.memory.MemoryPool;
 import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.kafka.KafkaSettings;
+import io.cinder.load.kafka.LargeRecordBudget;
 import io.cinder.load.routine.EventBatch;
 import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.RecordChecksum;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -289,6 +292,44 @@ class KafkaEventLogTest {
         }
     }
 
+    @Test
+    void readersOfLargeRecordsAlternateWithinOneBudget() throws Exception {
+        MemoryPool pool = MemoryPool.createRoot("loads", 2 * MAX_BATCH_BYTES);
+        var budget = new LargeRecordBudget(pool);
+        String value = "1".repeat(2 * MAX_BATCH_BYTES);
+        try (var backlog = new TopicReader("large-backlog");
+                var waiting = new TopicReader("large-waiting")) {
+            for (TopicReader reader : List.of(backlog, waiting)) {
+                TopicOffsets start = reader.position;
+                reader.loadValues(Collections.nCopies(reader.equals(backlog) ? 10 : 1, value));
+                reader.position = start;
+                reader.log.close();
+                reader.log = new KafkaEventLog(reader.spec, UnaryOperator.identity(), Runnable::run, budget);
+            }
+            backlog.readUntil(1);
+
+            CompletableFuture<?> read = CompletableFuture.runAsync(() -> waiting.readUntil(1));
+            Waits.waitUntil("the second reader waits", TestCluster.TIMEOUT, budget::hasWaitingOwner);
+            assertThat(read).isNotDone();
+            for (int batch = 0; batch < 3; batch++) {
+                assertThat(backlog.log
+                                .fetchBatch(backlog.position, MAX_BATCH_BYTES)
+                                .thenApply(EventBatch::hasProgress)
+                                .applyToEither(read.thenApply(_ -> false), hasProgress -> hasProgress)
+                                .join())
+                        .isFalse();
+            }
+            read.join();
+
+            // The idle reader releases its memory too.
+            backlog.log.close();
+            Waits.waitUntil("the budget is free", TestCluster.TIMEOUT, () -> {
+                waiting.readUntil(1);
+                return pool.getUsedBytes() == 0;
+            });
+        }
+    }
+
     /// A new topic with its reader.
     private static final class TopicReader implements AutoCloseable {
         private final String name;
@@ -339,7 +380,8 @@ class KafkaEventLogTest {
         }
 
         List<Integer> loadValuesAt(long timestampMillis, List<String> values) {
-            try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("compression.type", "gzip"))) {
+            try (KafkaProducer<String, String> producer = broker.createProducer(
+                    Map.of("compression.type", "gzip", "max.request.size", 4 * MAX_BATCH_BYTES))) {
                 for (String value : values) {
                     var _ = producer.send(new ProducerRecord<>(name, null, timestampMillis, null, value));
                 }
