@@ -12,8 +12,14 @@ monitor runs beside a task. A task also reports a partition whose leader it cann
 
 **Rejected.** Moving partitions that do not advance: a slow commit would be aborted again and again.
 
-**Test.** `RoutineTaskFaultTest`.
+**Later finds.** The script still failed in about half of its runs, with 9 of 12 partitions on that node. Two kinds of failure were
+never reported.
+
+- The balancer gave the node more partitions at each sample of the rates, every 10 s. That replaced its task just before the 10 s timeout
+  of its first request, and a stopped task dropped its failure. It now records it, unless a successor has succeeded since.
+- A consumer that reaches no broker discards its metadata, and a partition without metadata had no outage. So a task whose admin client
+  still had a connection looked idle for ever. It now reports the failures of the bootstrap addresses, and attempts that fail at once.
+
+**Tests.** `RoutineTaskFaultTest` and `KafkaNetworkFaultTest.reportsOutageWhenOnlyTheAdminClientHasAConnection`.
 
 **Cost.** Each new try of a broken node delays its share of the partitions by the time that it takes to fail.
-
-**Open.** In two of four later runs, the node that had lost the broker held 9 of 12 partitions after 75 s. The cause is not known.

@@ -40,6 +40,7 @@ final class ConsumerNetwork {
 
     private final String topic;
     private final ConsumerNetworkClient requests;
+    private final KafkaClient networkClient;
     private final Metadata metadata;
     private final BrokerConnections connections;
     private final ConsumerMemory memory;
@@ -63,6 +64,7 @@ final class ConsumerNetwork {
         fetchBuffer = ClientInternals.readField(ClientInternals.readField(delegate, "fetcher"), "fetchBuffer");
         metadata = (Metadata) ClientInternals.readField(delegate, "metadata");
         requests = (ConsumerNetworkClient) ClientInternals.readField(delegate, "client");
+        networkClient = (KafkaClient) ClientInternals.readField(requests, "client");
         ClientInternals.replaceField(requests, "client", KafkaClient.class, client -> {
             connections.attachTo(client);
             return ClientInternals.interceptMethod(
@@ -123,18 +125,31 @@ final class ConsumerNetwork {
     /// Returns why `partition` cannot be fetched at present. The consumer retries that without an exception.
     Optional<String> findOutage(TopicPartition partition) {
         BrokerConnections.Connection connection = connectionsByPartition.get(partition);
-        PartitionInfo info = metadata.fetch().partition(partition);
-        if (info == null || (connection != null && connection.isOpen())) {
+        if (connection != null && connection.isOpen()) {
             return Optional.empty();
         }
-        Node leader = info.leader();
-        return (leader == null
-                        ? Optional.of("it has no leader")
-                        : connections
-                                .findFailure(leader.idString())
-                                .map(cause -> "broker %s:%d: %s".formatted(leader.host(), leader.port(), cause)))
+        return findOutageCause(partition)
                 .map(cause ->
                         "Cannot read partition %d of topic '%s': %s".formatted(partition.partition(), topic, cause));
+    }
+
+    private Optional<String> findOutageCause(TopicPartition partition) {
+        PartitionInfo info = metadata.fetch().partition(partition);
+        if (info == null) {
+            // A consumer that reaches no broker discards its metadata, and knows only the bootstrap addresses.
+            return metadata.fetch().nodes().stream()
+                    .flatMap(broker -> findFailure(broker).stream())
+                    .findFirst();
+        }
+        return info.leader() == null ? Optional.of("it has no leader") : findFailure(info.leader());
+    }
+
+    /// [BrokerConnections] does not see an attempt that fails at once, as for an unknown host or a missing route.
+    private Optional<String> findFailure(Node broker) {
+        return connections
+                .findFailure(broker.idString())
+                .or(() -> Optional.of("the connection failed").filter(_ -> networkClient.connectionFailed(broker)))
+                .map(cause -> "broker %s:%d: %s".formatted(broker.host(), broker.port(), cause));
     }
 
     /// Throws `SOURCE_UNAVAILABLE` if the partition's last answer may be from a deposed leader. A broker that is cut

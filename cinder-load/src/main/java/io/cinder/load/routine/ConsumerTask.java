@@ -68,6 +68,7 @@ final class ConsumerTask {
     private @Nullable PendingEvents pendingEvents;
     private String outage = "";
     private volatile boolean stopped;
+    private long stopNanos;
 
     /// @param previous the node's last task of the job, whose failure is reported until this one has made a round
     ///     trip
@@ -99,6 +100,7 @@ final class ConsumerTask {
     void stop() {
         if (!stopped) {
             stopped = true;
+            stopNanos = context.getScheduler().getNanoTime();
             log.close();
             reservations.reversed().forEach(Cancellable::cancel);
         }
@@ -139,6 +141,9 @@ final class ConsumerTask {
                 return encodeEvents(binding, pendingEvents).thenApply(Optional::of);
             }
             pendingEvents = null;
+            if (stopped) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
             long startNanos = context.getScheduler().getNanoTime();
             return log.fetchBatch(start, maxBytes)
                     .thenCompose(batch -> encodeBatch(binding, batch).thenApply(result -> {
@@ -271,6 +276,11 @@ final class ConsumerTask {
 
     private void handleFailure(CinderException failure) {
         if (stopped) {
+            // Stalled partitions attract others, so each task can be replaced before its first request times out.
+            if (failure.getCode() == ErrorCode.SOURCE_UNAVAILABLE && !health.hasSuccessAfter(stopNanos)) {
+                health.recordFailure(
+                        failure.getLogMessage(), context.getScheduler().getNanoTime());
+            }
             return;
         }
         stop();

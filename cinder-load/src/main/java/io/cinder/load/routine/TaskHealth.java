@@ -27,6 +27,10 @@ final class TaskHealth {
         return isNew;
     }
 
+    boolean hasSuccessAfter(long timeNanos) {
+        return lastSuccessNanos - timeNanos > 0;
+    }
+
     /// States that the log has records at `start`.
     void recordFetchedBatch(TopicOffsets start) {
         fetchedBatchOffsets = Map.copyOf(start.getOffsets());

@@ -2,7 +2,12 @@ package io.cinder.simulation.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.load.routine.EventLog;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
@@ -50,6 +55,27 @@ class RoutineTaskFaultTest {
         for (int round = 0; round < 8; round++) {
             loadRecords(Duration.ofSeconds(20));
         }
+    }
+
+    @Test
+    void suspendsNodeWhoseTasksAreReplacedBeforeTheirRequestsTimeOut() {
+        consumer.setEventLogFactory(environment -> Reflection.newProxy(
+                EventLog.class,
+                (_, _, _) -> Futures.completeAfter(environment.scheduler(), Duration.ofSeconds(10))
+                        .thenRun(() -> {
+                            throw new CinderException(ErrorCode.SOURCE_UNAVAILABLE, "The request timed out");
+                        })));
+        String nodeName = consumer.getProcess().getName();
+
+        for (int second = 0;
+                listTasks().stream().anyMatch(task -> task.nodeName().equals(nodeName));
+                second++) {
+            assertThat(second).isLessThan(25);
+            topic.addPartition();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        loadRecords(Duration.ofSeconds(10));
     }
 
     @Test

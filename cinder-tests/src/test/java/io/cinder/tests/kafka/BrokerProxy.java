@@ -32,6 +32,10 @@ final class BrokerProxy implements Closeable {
         targetPort = Integer.parseInt(address.substring(address.indexOf(':') + 1));
     }
 
+    void refuseNewConnections() {
+        targetPort = 0;
+    }
+
     /// Delays each block of up to [#BLOCK_BYTES].
     void setBlockDelay(Duration delay) {
         blockDelay = delay;

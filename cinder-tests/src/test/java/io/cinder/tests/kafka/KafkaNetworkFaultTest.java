@@ -93,6 +93,18 @@ class KafkaNetworkFaultTest {
     }
 
     @Test
+    void reportsOutageWhenOnlyTheAdminClientHasAConnection() throws Exception {
+        startBrokers(Map.of(0, List.of(2)));
+        sendValue(0, "a");
+        EventLog log = connectLog(clientProxy.getAddress(), Map.of());
+        log.describeTopic().join();
+
+        clientProxy.refuseNewConnections();
+
+        readUntil(log, batch -> batch.getOutage().startsWith("Cannot read partition 0 "));
+    }
+
+    @Test
     void retriesShortLogOfDeposedLeader() throws Exception {
         Admin admin = startBrokers(Map.of(0, List.of(2, 1)));
         sendValue(0, "a");
