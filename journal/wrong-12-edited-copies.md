@@ -30,3 +30,7 @@ a copied row and a new equal row are the same input. With 8 samples, a contiguou
 `(1 - p)^8`. A copy that is both reordered and edited has neither a common run nor the same
 sum; sampling single records instead would refuse unrelated files that share some rows. Parquet is hashed only as a whole, because the command does not decode it.
 Files of earlier releases get the new labels only when a rerun skips them.
+
+**A rename before level 3.** The labels of 0.2.0 hash a name that nothing recorded, and the coordinator keeps only hashes of labels.
+Two designs were rejected. Searching for the file's fingerprint reads every label of the cluster for each new file. Finding the label's
+text by size in the load history also scans for each file, and works only until that history expires.

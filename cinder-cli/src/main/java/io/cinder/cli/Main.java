@@ -24,6 +24,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
@@ -59,6 +60,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Names and messages are parsed again, and some locales format numbers with other digits.
+        Locale.setDefault(Locale.ROOT);
         // Describing all commands would take a tenth of a server's start.
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -158,6 +159,18 @@ class LoadAndSqlCommandTest {
 
         assertThat(output.text()).contains("1 loaded, 0 skipped, 5 failed");
         assertThat(queryItems()).hasSize(2_101).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void formatsAsciiDigitsInAnArabicLocale() throws IOException {
+        CommandOutput output = CommandOutput.runCinder(
+                Map.of("JAVA_TOOL_OPTIONS", "-Duser.language=ar -Duser.country=EG"),
+                "load",
+                "--dir=" + cluster.getLocalCluster().getDirectory(),
+                "--table=" + database + ".items",
+                writeFile("items.csv", formatRows(1, 2)));
+
+        assertThat(output.text()).contains("1 loaded");
     }
 
     @Test
