@@ -1,15 +1,18 @@
 package io.cinder.client;
 
+import java.io.UncheckedIOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /// Measures the timeout of an attempt from its start, or from the last progress of its upload. Thread-safe.
 final class AttemptTimer {
     private final Duration timeout;
     private volatile long progressNanos;
+    private volatile @Nullable Throwable bodyFailure;
 
     AttemptTimer(Duration timeout) {
         this.timeout = timeout;
@@ -21,6 +24,13 @@ final class AttemptTimer {
 
     long getRemainingNanos() {
         return TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - progressNanos);
+    }
+
+    /// Rethrows a failure of the body itself, unless that is an I/O error, which a retry may avoid.
+    void checkBody() {
+        if (bodyFailure instanceof RuntimeException failure && !(failure instanceof UncheckedIOException)) {
+            throw failure;
+        }
     }
 
     /// Returns a body that records progress whenever the connection takes a part of `body`.
@@ -58,6 +68,7 @@ final class AttemptTimer {
 
         @Override
         public void onError(Throwable failure) {
+            bodyFailure = failure;
             target.onError(failure);
         }
 

@@ -57,6 +57,7 @@ public final class CinderClient implements AutoCloseable {
     }
 
     /// Returns once the batch is durable and visible. All attempts carry the same label, so it loads once.
+    /// An unchecked exception of the body, other than an I/O error, ends the attempts and is rethrown.
     public PushResult pushBatch(Push push) {
         String path = "/api/%s/%s/loads/%s"
                 .formatted(
@@ -176,6 +177,7 @@ public final class CinderClient implements AutoCloseable {
             nodes.recordFailure(nodeUrl);
             throw new ClientException(ClientException.CONNECTION_FAILED, "Cannot connect to " + nodeUrl, true, failure);
         } catch (IOException failure) {
+            timer.checkBody();
             nodes.recordFailure(nodeUrl);
             throw new ClientException(
                     ClientException.NO_RESPONSE, "No response from %s: %s".formatted(nodeUrl, failure), true, failure);

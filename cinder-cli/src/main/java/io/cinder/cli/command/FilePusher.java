@@ -123,7 +123,8 @@ final class FilePusher {
                     commitMarker(tableId, current.sourceLabel());
                 }
             }
-            PushResult result = pushWithLabel(path, addTableId(options, tableId), rowsLabel);
+            PushResult result = client.pushBatch(
+                    new Push(database, table, rowsLabel, hashes.content().createBody(), addTableId(options, tableId)));
             current.prefixLabels().forEach(label -> pushedPrefixLabels.add(new TableLabel(tableId, label)));
             if (!isEmpty) {
                 Set<String> markers = new LinkedHashSet<>(

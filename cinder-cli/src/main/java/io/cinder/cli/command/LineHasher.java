@@ -3,6 +3,9 @@ package io.cinder.cli.command;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import com.google.common.math.LongMath;
 import io.cinder.format.InputDecoder;
 import io.cinder.format.InputFormat;
@@ -10,7 +13,6 @@ import io.cinder.format.InputOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +35,12 @@ final class LineHasher {
     /// @param prefixes shortest first
     /// @param suffixes shortest first
     /// @param mainSuffixIndex the longest suffix within the last half of the lines, or -1 if there is none
-    record Hashes(List<HashCode> prefixes, List<HashCode> suffixes, int mainSuffixIndex, RunSampler.Runs runs) {}
+    record Hashes(
+            List<HashCode> prefixes,
+            List<HashCode> suffixes,
+            int mainSuffixIndex,
+            RunSampler.Runs runs,
+            FileContent content) {}
 
     private static final int BUFFER_BYTES = 256 << 10;
 
@@ -62,7 +69,9 @@ final class LineHasher {
         var sampler = new RunSampler(options);
         var lines = new LineHasher(options);
         byte[] buffer = new byte[BUFFER_BYTES];
-        try (InputStream file = Files.newInputStream(path);
+        FileContent content;
+        try (HashingInputStream hashed = FileContent.openHashingStream(path);
+                var file = new CountingInputStream(hashed);
                 var decoder = new InputDecoder(options)) {
             int length;
             while ((length = decoder.read(buffer, 0, buffer.length)) >= 0) {
@@ -73,16 +82,19 @@ final class LineHasher {
                     supplyInput(file, buffer, decoder);
                 }
             }
+            ByteStreams.exhaust(file);
+            content = new FileContent(path, file.getCount(), hashed.hash());
         }
         if (!lines.hasLines || (lines.inLine && lines.countLine())) {
             lines.endPrefix();
         }
         return lines.addSuffixes(
                 options.format() == InputFormat.JSON ? MIN_JSON_SUFFIX_LINE_COUNT : MIN_SUFFIX_LINE_COUNT,
-                sampler.finishInput());
+                sampler.finishInput(),
+                content);
     }
 
-    private Hashes addSuffixes(int minLineCount, RunSampler.Runs runs) {
+    private Hashes addSuffixes(int minLineCount, RunSampler.Runs runs, FileContent content) {
         List<HashCode> suffixes = new ArrayList<>();
         int mainSuffixIndex = -1;
         for (int lineCount = minLineCount;
@@ -97,7 +109,7 @@ final class LineHasher {
                 mainSuffixIndex++;
             }
         }
-        return new Hashes(hashes, suffixes, mainSuffixIndex, runs);
+        return new Hashes(hashes, suffixes, mainSuffixIndex, runs, content);
     }
 
     private static void supplyInput(InputStream file, byte[] buffer, InputDecoder decoder) throws IOException {

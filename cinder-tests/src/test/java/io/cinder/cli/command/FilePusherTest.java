@@ -2,6 +2,7 @@ package io.cinder.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,6 +29,8 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class FilePusherTest {
@@ -76,6 +79,23 @@ class FilePusherTest {
 
         assertThat(countRows("items")).isEqualTo("4");
         assertThat(countRows("staging")).isEqualTo("4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROWS + "5,e\n", "5,e\n6,f\n7,g\n8,h\n", "5,e\n"})
+    void commitsNoRowsOfFileThatChangesAfterItsLabelsAreDerived(String newText) throws IOException {
+        assertThatThrownBy(() -> pushThroughProxy((request, response) -> {
+                    if (request.target().endsWith("/_labels")) {
+                        assertThatCode(() -> Files.writeString(directory.resolve("items.csv"), newText))
+                                .doesNotThrowAnyException();
+                    }
+                    return response;
+                }))
+                .hasMessageContaining("changed during its load");
+
+        pushFile(cluster.getClient(), "items", "items.csv", newText);
+
+        assertThat(countRows("items")).isEqualTo(String.valueOf(newText.lines().count()));
     }
 
     @Test
