@@ -19,8 +19,11 @@ stored time that `FROM_UNIXTIME` would round.
 
 **Cost.** An `INSERT` of a DOUBLE with 16 or 17 digits into a wide DECIMAL needs `ROUND`.
 
-**Remaining.** The planner of `INSERT ... SELECT` does not know the target's types. So it stores the value that the same `SELECT` shows
-for an explicit `CAST` of a large DOUBLE, and for a small difference of large DOUBLEs.
+**Operands in statements.** The planner of `INSERT` did not know the target's types, so it stored changed digits for a `CAST` or a
+small difference of large DOUBLEs. `ExactColumns` now traces each integer or DECIMAL target down the plan, through subqueries,
+groups, windows and unions, and applies `DoubleGuard`. The twins were `VALUES`, `CREATE TABLE AS`, `SUM`, a cast of a FLOAT, and
+constants, which were folded before the guard saw them, in loads too. A labelled statement that fails this check runs again
+without it, only to be compared with its label. Test: `InsertTest.checksTheFloatingPointOperandsOfExactColumns`.
 
 **Second find.** An independent test of sessions, run by a model, stored 1152921504606847000 for PyMySQL's float `2.0**60`. A bare
 literal stays text, which `InexactValues` did not check. It now refuses one that has an exponent, more than 15 digits and a magnitude

@@ -34,17 +34,6 @@ def lone_grouping_point(cluster: Cluster) -> str:
     return require_value(cluster, "grouped", "DECIMAL(12,3)", b"1\t1.234\n", {}, "1234.000")
 
 
-def cast_of_large_double(cluster: Cluster) -> str:
-    client = cluster.clients[0]
-    client.execute_sql("CREATE TABLE doubles (value DOUBLE)")
-    client.execute_sql("CREATE TABLE integers (value BIGINT)")
-    load_rows(client, "doubles", "doubles", b"%d\n" % 2**60)
-    client.execute_sql("INSERT INTO integers SELECT CAST(value AS DECIMAL(30,0)) FROM doubles")
-    [[value]] = client.execute_sql("SELECT value FROM integers")
-    require(int(value) == 2**60, f"the table has {value}, expected {2**60}")
-    return str(value)
-
-
 def short_excerpt(cluster: Cluster) -> str:
     client, lines = cluster.clients[0], [f"{index},{index * 7}\n" for index in range(1_000)]
     client.execute_sql("CREATE TABLE excerpts (id INT, quantity INT)")
@@ -79,4 +68,4 @@ def abandoned_prepare(cluster: Cluster) -> str:
     return state
 
 
-run_cases([json_key_synonym, unrelated_similar_key, lone_grouping_point, cast_of_large_double, short_excerpt, replay_under_new_label, abandoned_prepare])
+run_cases([json_key_synonym, unrelated_similar_key, lone_grouping_point, short_excerpt, replay_under_new_label, abandoned_prepare])

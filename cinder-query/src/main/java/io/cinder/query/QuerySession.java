@@ -4,6 +4,7 @@ import io.cinder.core.schema.ViewDefinition;
 import io.cinder.sql.planner.SessionValues;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The settings under which one query runs.
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /// @param replicaNumber if not null, each tablet is read from this replica only
 /// @param timeout covers planning, execution and the reading of the result
 /// @param storesResult whether the rows go into a table, so that their values must be exact
+/// @param exactColumnIndexes the result columns that go into integer or DECIMAL columns
 /// @param statementSnapshot null if the query is the only one of its statement
 public record QuerySession(
         @Nullable String database,
@@ -24,6 +26,7 @@ public record QuerySession(
         SessionValues values,
         QueryCancellation cancellation,
         boolean storesResult,
+        Set<Integer> exactColumnIndexes,
         @Nullable StatementSnapshot statementSnapshot) {
 
     public QuerySession withUser(String newUser) {
@@ -37,6 +40,7 @@ public record QuerySession(
                 values,
                 cancellation,
                 storesResult,
+                exactColumnIndexes,
                 statementSnapshot);
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -295,6 +296,7 @@ class QueryEngineTest {
                 SessionValues.NONE,
                 new QueryCancellation(),
                 false,
+                Set.of(),
                 null);
     }
 

@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ final class SimulatedQueryCluster {
                 SessionValues.NONE,
                 new QueryCancellation(),
                 storesResult,
+                Set.of(),
                 null);
     }
 

@@ -1,9 +1,13 @@
 package io.cinder.core.schema;
 
+import com.google.common.math.DoubleMath;
 import java.math.BigDecimal;
 
 /// Tells whether a computed DOUBLE has the digits of the number that it stands for.
 public final class ExactDoubles {
+    public static final String INEXACT_DOUBLE_CAUSE =
+            "the expression is a floating-point number, which has too few digits for this value; ROUND it, or CAST its operands to DECIMAL";
+
     /// A double identifies every decimal number of up to this many digits.
     private static final int MAX_DIGIT_COUNT = 15;
 
@@ -24,5 +28,11 @@ public final class ExactDoubles {
 
     public static boolean hasUncertainIntegerDigits(double value) {
         return isLarge(value) && hasUncertainDigits(value);
+    }
+
+    /// Returns whether `value` is an integer whose shortest decimal form is another one.
+    public static boolean hasShortenedIntegerDigits(float value) {
+        return DoubleMath.isMathematicalInteger(value)
+                && new BigDecimal(Float.toString(value)).compareTo(new BigDecimal(value)) != 0;
     }
 }

@@ -27,9 +27,6 @@ import java.util.regex.Pattern;
 public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
     public static final int MAX_YEAR = 9999;
 
-    public static final String INEXACT_DOUBLE_CAUSE =
-            "the expression is a floating-point number, which has too few digits for this value; ROUND it, or CAST its operands to DECIMAL";
-
     private static final Pattern NON_FINITE = Pattern.compile("nan|[+-]?inf(?:inity)?", Pattern.CASE_INSENSITIVE);
     private static final int MAX_LONG_DIGITS = 19;
 
@@ -81,7 +78,7 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
         if (result instanceof Double number
                 && (value instanceof Long || value instanceof BigDecimal)
                 && (ExactDoubles.isLarge(number) || ExactDoubles.hasUncertainDigits(number))) {
-            throw new InvalidValueException(INEXACT_DOUBLE_CAUSE);
+            throw new InvalidValueException(ExactDoubles.INEXACT_DOUBLE_CAUSE);
         }
         return value;
     }

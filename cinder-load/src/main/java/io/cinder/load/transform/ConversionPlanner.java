@@ -5,6 +5,7 @@ import io.cinder.format.convert.UntypedFields;
 import io.cinder.load.transform.LoadFunctions.TextOrigin;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Comparison;
+import io.cinder.sql.expression.DoubleGuard;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Call;
 import io.cinder.sql.expression.Expression.Constant;
@@ -148,7 +149,7 @@ final class ConversionPlanner {
                 && (!isText(value) || value.type().equals(type))) {
             return Coercions.castExpression(value, type);
         }
-        Expression guarded = function.equals(LoadFunctions.STORE) && TypeRules.isExact(type) && isNumber(type)
+        Expression guarded = function.equals(LoadFunctions.STORE) && DoubleGuard.isExactNumber(type)
                 ? DoubleGuard.guardOperands(value)
                 : value;
         return LoadFunctions.createConversion(function, guarded, type, findOrigin(value), checkedType);

@@ -28,10 +28,6 @@ final class LoadFunctions {
 
     static final String GREATEST = "greatest field";
 
-    /// Returns a DOUBLE, or fails if its integer digits may be rounded. The second argument tells whether a number
-    /// with few significant digits, such as 1e18, passes.
-    static final String CHECK_DIGITS = "check digits";
-
     /// Tells which separators a text has.
     enum TextOrigin {
         /// Those of the input.

@@ -13,8 +13,8 @@ import io.cinder.core.schema.Values;
 import io.cinder.format.convert.UntypedFields;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
-import io.cinder.format.value.ValueCaster;
 import io.cinder.load.transform.LoadFunctions.TextOrigin;
+import io.cinder.sql.expression.DoubleGuard;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.StringLimit;
@@ -57,7 +57,7 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
             case LoadFunctions.COMPARE_EQUALITY -> arguments -> compareFields(arguments, false);
             case LoadFunctions.LEAST -> arguments -> selectExtremum(arguments, -1);
             case LoadFunctions.GREATEST -> arguments -> selectExtremum(arguments, 1);
-            case LoadFunctions.CHECK_DIGITS ->
+            case DoubleGuard.CHECK_DIGITS ->
                 arguments -> checkDigits(arguments, call.arguments().getLast().equals(Expression.Constant.TRUE));
             default -> null;
         };
@@ -179,11 +179,8 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
     private static ColumnVector checkDigits(ColumnBatch arguments, boolean acceptsRoundNumbers) {
         ColumnVector values = arguments.getVector(0);
         for (int row = 0; row < arguments.getRowCount(); row++) {
-            if (values.getObject(row) instanceof Double value
-                    && (acceptsRoundNumbers
-                            ? ExactDoubles.hasUncertainIntegerDigits(value)
-                            : ExactDoubles.isLarge(value))) {
-                throw new InvalidRowException(value, ValueCaster.INEXACT_DOUBLE_CAUSE);
+            if (values.getObject(row) instanceof Number value && DoubleGuard.isInexact(value, acceptsRoundNumbers)) {
+                throw new InvalidRowException(value, ExactDoubles.INEXACT_DOUBLE_CAUSE);
             }
         }
         return values;

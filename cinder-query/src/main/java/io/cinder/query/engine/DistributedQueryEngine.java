@@ -37,12 +37,14 @@ import io.cinder.query.routing.TabletSelector;
 import io.cinder.query.scan.RemovedRowScanner;
 import io.cinder.query.scan.ScanService;
 import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.planner.ExactColumns;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.QueryEnvironment;
 import io.cinder.sql.planner.QueryParser;
+import io.cinder.sql.planner.Relation;
 import io.cinder.sql.planner.ScalarTranslator;
 import io.cinder.sql.planner.SourceTable;
 import io.cinder.sql.statement.TokenCursor;
@@ -58,6 +60,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -246,11 +249,18 @@ public final class DistributedQueryEngine implements QueryEngine {
         // A replica of level 1 cannot compute with unbounded decimals.
         boolean isExact =
                 session.storesResult() && (resolved.tables().isEmpty() || featureLevel >= FeatureLevel.LEVEL_2);
+        List<Integer> columnIds = plan.root().getColumnIds();
+        Relation guarded = ExactColumns.addGuards(
+                plan.root(),
+                IntStream.range(0, columnIds.size())
+                        .filter(session.exactColumnIndexes()::contains)
+                        .mapToObj(columnIds::get)
+                        .collect(Collectors.toSet()));
         PlanNode translated = new PhysicalPlanner(
                         ScalarTranslator.of(binder, resolved.query().constants(), deadline::checkActive),
                         resolved.tables(),
                         featureLevel)
-                .translateNode(plan.root(), isExact ? Set.copyOf(plan.root().getColumnIds()) : Set.of());
+                .translateNode(guarded, isExact ? Set.copyOf(columnIds) : Set.of());
         ToIntFunction<PlanNode.Gather> countTablets =
                 gather -> selectTablets.apply(gather).size();
         ToIntFunction<PlanNode.Gather> countNodes = gather -> countNodes(selectTablets.apply(gather));

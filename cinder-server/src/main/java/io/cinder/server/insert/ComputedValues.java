@@ -10,9 +10,11 @@ import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.sql.statement.InsertStatement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The results of the expressions of one `INSERT ... VALUES`, within the memory for statements. They read one snapshot
@@ -28,6 +30,7 @@ final class ComputedValues {
 
     private final Map<String, Value> valuesByExpression = new HashMap<>();
     private final StatementSnapshot snapshot = new StatementSnapshot();
+    private final Set<String> exactExpressions = new HashSet<>();
     private final QueryExecutor queries;
     private final TokenBudget budget;
     private final StatementContext context;
@@ -41,7 +44,14 @@ final class ComputedValues {
     }
 
     /// Repeats while a later expression has replaced the snapshot. The second pass knows all tables.
-    void evaluateRows(List<List<InsertStatement.Item>> rows) {
+    void evaluateRows(List<List<InsertStatement.Item>> rows, Set<Integer> exactColumnIndexes) {
+        for (List<InsertStatement.Item> row : rows) {
+            for (int index : exactColumnIndexes) {
+                if (row.get(index) instanceof InsertStatement.Computed(String expression)) {
+                    exactExpressions.add(expression);
+                }
+            }
+        }
         do {
             evaluateMissingValues(rows);
         } while (valuesByExpression.values().removeIf(this::releaseIfOutdated));
@@ -76,7 +86,8 @@ final class ComputedValues {
     }
 
     private Value evaluateExpression(String expression) {
-        Optional<Object> result = queries.evaluateExpression(expression, context, snapshot);
+        Optional<Object> result =
+                queries.evaluateExpression(expression, exactExpressions.contains(expression), context, snapshot);
         long jsonBytes = result.orElse(null) instanceof String text
                 ? Utf8.encodedLength(text) + (MAX_ESCAPE_BYTES - 1L) * ESCAPED_IN_JSON.countIn(text)
                 : 0;

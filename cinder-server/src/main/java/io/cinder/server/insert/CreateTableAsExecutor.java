@@ -24,6 +24,7 @@ import io.cinder.server.sql.TableProperties;
 import io.cinder.sql.statement.CreateTableAsStatement;
 import io.cinder.sql.statement.DdlStatement;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 
 /// Runs `CREATE TABLE ... AS`. It fills a [StagingTable] and renames that, so the table appears with all its rows.
@@ -53,7 +54,13 @@ public record CreateTableAsExecutor(QueryExecutor queries, InsertExecutor insert
             throw new CinderException(
                     ErrorCode.ALREADY_EXISTS, "Table '%s.%s' already exists".formatted(databaseName, name));
         }
-        QueryResult rows = queries.openResult(statement.query(), context, /* storesResult= */ false);
+        Set<Integer> exactColumnIndexes;
+        try (QueryResult unread = queries.startQuery(statement.query().sql(), context, /* storesResult= */ false)) {
+            exactColumnIndexes =
+                    InexactValues.findExactColumnIndexes(Lists.transform(unread.getColumns(), ResultColumn::type));
+        }
+        QueryResult rows =
+                queries.openResult(statement.query(), context, /* storesResult= */ false, exactColumnIndexes);
         DdlStatement.CreateTable create = statement.defineTable(
                 Lists.transform(rows.getColumns(), ResultColumn::name),
                 Lists.transform(rows.getColumns(), ResultColumn::type));

@@ -1,23 +1,41 @@
 package io.cinder.server.insert;
 
-import com.google.common.math.DoubleMath;
+import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.ExactDoubles;
 import io.cinder.core.schema.Values;
 import io.cinder.format.RejectedRow;
-import io.cinder.format.value.ValueCaster;
+import io.cinder.sql.expression.DoubleGuard;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.statement.InsertStatement;
-import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the floating-point values of `INSERT ... VALUES` that an exact column must not get. [JsonFragments] writes
 /// their shortest text, which the load cannot tell from an exact number.
 final class InexactValues {
     private InexactValues() {}
+
+    static Set<Integer> findExactColumnIndexes(List<DataType> types) {
+        return IntStream.range(0, types.size())
+                .filter(index -> DoubleGuard.isExactNumber(types.get(index)))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    /// The failure can come from a replica, which sends only its code and message.
+    static boolean isCauseOf(CinderException failure) {
+        return failure.getCode() == ErrorCode.INVALID_ROW
+                && Throwables.getCausalChain(failure).stream()
+                        .anyMatch(cause ->
+                                String.valueOf(cause.getMessage()).contains(ExactDoubles.INEXACT_DOUBLE_CAUSE));
+    }
 
     /// @param values the result of each of the `items`
     static @Nullable CinderException findError(
@@ -31,7 +49,7 @@ final class InexactValues {
                         && TypeRules.isExact(column.type())
                         && isInexact(value, items.get(row).get(index))) {
                     var rejection = new RejectedRow(
-                            row + 1L, column.name(), Values.formatValue(value), ValueCaster.INEXACT_DOUBLE_CAUSE);
+                            row + 1L, column.name(), Values.formatValue(value), ExactDoubles.INEXACT_DOUBLE_CAUSE);
                     return new CinderException(ErrorCode.INVALID_ROW, rejection.formatMessage());
                 }
             }
@@ -46,9 +64,7 @@ final class InexactValues {
         }
         return switch (value) {
             case Double number -> ExactDoubles.hasUncertainDigits(number) || ExactDoubles.isLarge(number);
-            case Float number ->
-                DoubleMath.isMathematicalInteger(number)
-                        && new BigDecimal(number.toString()).compareTo(new BigDecimal(number)) != 0;
+            case Float number -> ExactDoubles.hasShortenedIntegerDigits(number);
             default -> false;
         };
     }

@@ -1,6 +1,7 @@
 package io.cinder.server.insert;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -69,6 +70,24 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
 
     @Override
     public StatementResult executeStatement(InsertStatement statement, StatementContext context) {
+        try {
+            return insertRows(statement, context, null);
+        } catch (CinderException failure) {
+            if (statement.label() == null || !InexactValues.isCauseOf(failure)) {
+                throw failure;
+            }
+            // An earlier release, which did not check the operands, may have committed the statement.
+            try {
+                return insertRows(statement, context, failure);
+            } catch (CinderException repeated) {
+                throw repeated.getCode() == ErrorCode.INVALID_ROW ? failure : repeated;
+            }
+        }
+    }
+
+    /// @param rowError if not null, the rows are computed without checks of their digits, and are only compared
+    private StatementResult insertRows(
+            InsertStatement statement, StatementContext context, @Nullable CinderException rowError) {
         String databaseName = context.resolveDatabaseName(statement.table().databaseName());
         context.getAccount()
                 .checkPrivilege(
@@ -87,21 +106,24 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         if (overwrite != null) {
             context.beginChange();
         }
+        Set<Integer> exactColumnIndexes = rowError == null
+                ? InexactValues.findExactColumnIndexes(Lists.transform(columns, Column::type))
+                : Set.of();
         Body body;
         Supplier<Optional<Body>> openEarlierBody;
         switch (statement.source()) {
             case InsertStatement.QuerySource(QueryStatement query) -> {
-                QueryResult result = queries.openResult(query, context);
+                QueryResult result = queries.openResult(query, context, /* storesResult= */ true, exactColumnIndexes);
                 // The query has resolved its names in a later snapshot, and must agree with the target on each.
                 if (!context.hasSameName(databaseName, table)) {
                     result.close();
-                    return executeStatement(statement, context);
+                    return insertRows(statement, context, rowError);
                 }
                 body = openQuery(result, columns);
                 openEarlierBody = () -> openRoundedQuery(query, result, columns, context);
             }
             case InsertStatement.ValuesSource(var rows) -> {
-                ValueRows values = evaluateValues(rows, columns, schema, context);
+                ValueRows values = evaluateValues(rows, columns, exactColumnIndexes, schema, context);
                 body = openValues(values, /* keepsSpelling= */ false);
                 openEarlierBody = () -> values.listRows(true).equals(values.listRows(false))
                         ? Optional.empty()
@@ -109,7 +131,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             }
         }
         return pushOrRecognize(
-                body,
+                rowError == null ? body : new Body(body.options(), body.fragments(), rowError),
                 openEarlierBody,
                 sent -> pushBody(databaseName, table.getName(), table.id(), label, overwrite, sent, context));
     }
@@ -217,17 +239,21 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
     private Optional<Body> openRoundedQuery(
             QueryStatement query, QueryResult exact, List<Column> columns, StatementContext context) {
         exact.close();
-        QueryResult rounded = queries.openResult(query, context, /* storesResult= */ false);
+        QueryResult rounded = queries.openResult(query, context, /* storesResult= */ false, Set.of());
         return rounded.getColumns().equals(exact.getColumns())
                 ? Optional.empty()
                 : Optional.of(openQuery(rounded, columns));
     }
 
     private ValueRows evaluateValues(
-            List<List<InsertStatement.Item>> rows, List<Column> columns, TableSchema schema, StatementContext context) {
+            List<List<InsertStatement.Item>> rows,
+            List<Column> columns,
+            Set<Integer> exactColumnIndexes,
+            TableSchema schema,
+            StatementContext context) {
         rows.forEach(row -> checkValueCount(row.size(), columns.size()));
         var computedValues = new ComputedValues(queries, budget, context);
-        computedValues.evaluateRows(rows);
+        computedValues.evaluateRows(rows, exactColumnIndexes);
         return new ValueRows(rows, columns, computedValues, schema);
     }
 

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
-        QueryResult result = openResult(statement, context, false);
+        QueryResult result = openResult(statement, context, false, Set.of());
 
         return new StatementResult.Rows(
                 result.getColumns(),
@@ -38,23 +39,29 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 OptionalLong.of(result.getSnapshotIndex()));
     }
 
-    /// Starts a query whose rows are stored. It is closed when the statement of `context` ends.
-    public QueryResult openResult(QueryStatement statement, StatementContext context) {
-        return openResult(statement, context, true);
-    }
-
-    /// @param storesResult whether the select list is exact, because its values are converted to the types of a table
-    public QueryResult openResult(QueryStatement statement, StatementContext context, boolean storesResult) {
-        QueryResult result = startQuery(statement.sql(), context, storesResult);
+    /// Starts a query that is closed when the statement of `context` ends.
+    ///
+    /// @param storesResult whether the select list is exact, because its values get the types of a table
+    /// @param exactColumnIndexes the result columns that go into integer or DECIMAL columns
+    public QueryResult openResult(
+            QueryStatement statement, StatementContext context, boolean storesResult, Set<Integer> exactColumnIndexes) {
+        QueryResult result = startQuery(statement.sql(), context, storesResult, exactColumnIndexes, null);
         context.addCleanupAction(result::close);
         context.setLastQuery(result);
         return result;
     }
 
     /// Returns the value of a scalar expression that is stored, or empty for NULL.
+    ///
+    /// @param hasExactTarget whether the value goes into an integer or DECIMAL column
     public Optional<Object> evaluateExpression(
-            String expression, StatementContext context, StatementSnapshot snapshot) {
-        return readFirstValue(startQuery("SELECT (" + expression + ") AS `value`", context, true, snapshot));
+            String expression, boolean hasExactTarget, StatementContext context, StatementSnapshot snapshot) {
+        return readFirstValue(startQuery(
+                "SELECT (" + expression + ") AS `value`",
+                context,
+                true,
+                hasExactTarget ? Set.of(0) : Set.of(),
+                snapshot));
     }
 
     /// Returns the first value of a query that has a row, or empty for NULL.
@@ -71,7 +78,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
             StatementContext context,
             BiConsumer<String, String> checkTable) {
         QuerySession session =
-                createQuerySession(context, defaultDatabase, false, null, (databaseName, tableName, view) -> {
+                createQuerySession(context, defaultDatabase, false, Set.of(), null, (databaseName, tableName, view) -> {
                     new QueryAccessCheck(context, authenticator).checkSelect(databaseName, tableName, view);
                     checkTable.accept(databaseName, tableName);
                 });
@@ -88,14 +95,18 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     /// Starts a query that the caller must close.
     public QueryResult startQuery(String sql, StatementContext context, boolean storesResult) {
-        return startQuery(sql, context, storesResult, null);
+        return startQuery(sql, context, storesResult, Set.of(), null);
     }
 
     private QueryResult startQuery(
-            String sql, StatementContext context, boolean storesResult, @Nullable StatementSnapshot snapshot) {
+            String sql,
+            StatementContext context,
+            boolean storesResult,
+            Set<Integer> exactColumnIndexes,
+            @Nullable StatementSnapshot snapshot) {
         var accessCheck = new QueryAccessCheck(context, authenticator);
-        QuerySession session =
-                createQuerySession(context, context.findDatabaseName(), storesResult, snapshot, accessCheck);
+        QuerySession session = createQuerySession(
+                context, context.findDatabaseName(), storesResult, exactColumnIndexes, snapshot, accessCheck);
         QueryResult result = engine.executeQuery(DriverMetadataQueries.rewriteQuery(sql), List.of(), session);
         return accessCheck.hasRestrictedTable() ? new RedactedResult(result) : result;
     }
@@ -104,6 +115,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
             StatementContext context,
             @Nullable String databaseName,
             boolean storesResult,
+            Set<Integer> exactColumnIndexes,
             @Nullable StatementSnapshot snapshot,
             QuerySession.AccessCheck accessCheck) {
         SessionVariables variables = context.getSession().getVariables();
@@ -120,6 +132,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
                 new SessionResolver(context.getSession(), context),
                 cancellation,
                 storesResult,
+                exactColumnIndexes,
                 snapshot);
     }
 

@@ -88,7 +88,7 @@ public final class SessionExecutor implements StatementExecutor<SessionStatement
             return tokens.accept("DEFAULT", "NULL") ? null : tokens.parseConstant();
         }
         return queryExecutor
-                .evaluateExpression(expression, context, new StatementSnapshot())
+                .evaluateExpression(expression, /* hasExactTarget= */ false, context, new StatementSnapshot())
                 .map(Values::formatValue)
                 .orElse(null);
     }

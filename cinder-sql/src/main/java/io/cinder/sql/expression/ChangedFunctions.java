@@ -12,7 +12,7 @@ public final class ChangedFunctions {
     /// Gives `42`. Only a planner of release 0.1.0 requests this conversion as `cast`, which still gives `42.0`.
     static final String FLOAT_TO_TEXT = "float to text";
 
-    private static final String CORRECTED_SUFFIX = "#2";
+    static final String CORRECTED_SUFFIX = "#2";
 
     private ChangedFunctions() {}
 

@@ -33,7 +33,7 @@ public final class ConstantFolder {
     }
 
     private static Expression evaluateIfConstant(Call call) {
-        if (!call.arguments().stream().allMatch(Constant.class::isInstance)) {
+        if (!call.arguments().stream().allMatch(Constant.class::isInstance) || DoubleGuard.hasInexactConstant(call)) {
             return call;
         }
         var compiler =

@@ -49,6 +49,7 @@ final class FunctionLibrary {
         StringFunctions.registerFunctions(registry);
         DateFunctions.registerFunctions(registry);
         ScalarSubqueries.registerFunctions(registry);
+        DoubleGuard.registerFunctions(registry);
         return functions.buildOrThrow();
     }
 }

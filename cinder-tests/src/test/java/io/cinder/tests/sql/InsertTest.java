@@ -93,6 +93,61 @@ class InsertTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT CAST(large AS DECIMAL(30,0)), 0 FROM source                          | too few digits
+            SELECT CAST(total AS BIGINT), 0 FROM source                                 | too few digits
+            SELECT CAST(large AS DECIMAL(30,0)) * 2, 0 FROM source                      | too few digits
+            SELECT id - large, 0 FROM source                                            | too few digits
+            SELECT large DIV 1, 0 FROM source                                           | too few digits
+            SELECT DISTINCT id - large, 0 FROM source                                   | too few digits
+            SELECT MAX(id - large), 0 FROM source                                       | too few digits
+            SELECT MAX(id - large) OVER (), 0 FROM source                               | too few digits
+            SELECT (SELECT id - large FROM source), 0                                   | too few digits
+            SELECT IFNULL(n, 0), 0 FROM (SELECT id - large n FROM source UNION SELECT 1) x | too few digits
+            SELECT SUM(n), 0 FROM (SELECT large n FROM source UNION ALL SELECT -id FROM source) x | too few digits
+            VALUES (CAST(POWER(2, 60) AS BIGINT), 0)                                    | too few digits
+            VALUES (POWER(3, 38) + 1 - POWER(3, 38), 0)                                 | too few digits
+            VALUES (CAST(-1e18 AS BIGINT), POWER(2, 60) + 1)                            | -1000000000000000000
+            SELECT 1, id - large FROM source WHERE id - large < 5                       | 1
+            SELECT IF(large - 1 > 0, 2, 3), 0 FROM source                               | 2
+            SELECT COUNT(large + 1), SUM(large) FROM source                             | 1
+            SELECT CAST((large + 1) / 1e9 AS BIGINT), 0 FROM source                     | 1152921505
+            SELECT CAST(ROUND(large, -5) AS BIGINT), 0 FROM source                      | 1152921504606800000
+            SELECT total - 1, GROUPING(total - 1) g FROM source GROUP BY ROLLUP (total - 1) HAVING g = 0 | 1234567935
+            """)
+    void checksTheFloatingPointOperandsOfExactColumns(String rows, String expected) {
+        executeSql("CREATE TABLE source (id BIGINT, large DOUBLE, total FLOAT)");
+        executeSql("INSERT INTO source VALUES (1152921504606846977, 1152921504606846976, 1234567936)");
+        executeSql("CREATE TABLE target (id BIGINT, estimate DOUBLE)");
+
+        String answer = executeSql("INSERT INTO target WITH LABEL checked " + rows);
+
+        List<String> storedRows = cluster.queryRows(database, "SELECT id FROM target");
+        if (storedRows.isEmpty()) {
+            assertThat(answer).contains("INVALID_ROW", expected);
+        } else {
+            assertThat(storedRows).containsExactly(expected);
+        }
+    }
+
+    @Test
+    void createsNoTableWithChangedDigits() {
+        assertThat(executeSql("CREATE TABLE target AS SELECT CAST(POWER(2, 60) AS BIGINT) id"))
+                .contains("too few digits");
+    }
+
+    /// The literal gives the bytes that release 0.2.0 committed for the cast.
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT CAST(%s AS BIGINT)", "VALUES (CAST(%s AS BIGINT))"})
+    void recognizesTheRepeatOfACommittedInexactCast(String source) {
+        executeSql("CREATE TABLE target (id BIGINT)");
+        executeSql("INSERT INTO target WITH LABEL power " + source.formatted("1152921504606847000"));
+
+        assertThat(executeSql("INSERT INTO target WITH LABEL power " + source.formatted("POWER(2, 60)")))
+                .contains("Label Already Exists");
+    }
+
     /// The string has the bytes that release 0.2.0 committed for the DOUBLE.
     @Test
     void recognizesTheRepeatOfACommittedInexactValue() {
