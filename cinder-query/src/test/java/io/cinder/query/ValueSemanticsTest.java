@@ -32,6 +32,9 @@ class ValueSemanticsTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             id FROM t WHERE id = code; 65
             id FROM t WHERE (id = 65) = IF(id > 0, 'true', 'false'); 65
+            code = TRUE, code > TRUE, '2' = TRUE, 'TRUE' = TRUE, '0.0' = FALSE FROM t WHERE id = 65; false|true|false|true|true
+            COUNT(*) FROM t WHERE (id = 65) IN (SELECT code FROM t); 0
+            COUNT(*) FROM t a JOIN t b ON a.code = (b.id = 65); 0
             id FROM t WHERE code > id; 3000000000000000101
             id FROM t WHERE code IN (3000000000000000101, 65); 65
             id FROM t WHERE id IN ('3000000000000000102', '65'); 65

@@ -3,6 +3,7 @@ package io.cinder.load.transform;
 import io.cinder.core.schema.DataType;
 import io.cinder.format.convert.UntypedFields;
 import io.cinder.load.transform.LoadFunctions.TextOrigin;
+import io.cinder.sql.expression.BooleanText;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Comparison;
 import io.cinder.sql.expression.DoubleGuard;
@@ -88,6 +89,9 @@ final class ConversionPlanner {
             return expression;
         }
         Expression first = call.arguments().getFirst();
+        if (call.function().equals(BooleanText.TO_NUMBER)) {
+            return convertValue(LoadFunctions.READ_BOOLEAN_OPERAND, first, call.type(), ANY_NUMBER);
+        }
         if (Coercions.isCast(call) && !(first instanceof Constant) && isText(first)) {
             // A cast can round, so it is no sign of the unit.
             DataType firstCheckedType = TypeRules.isUnbounded(call.type()) ? checkedType : ANY_NUMBER;
@@ -115,7 +119,7 @@ final class ConversionPlanner {
         return new Call(call.function(), arguments, call.type());
     }
 
-    /// @param function [LoadFunctions#READ] or [LoadFunctions#STORE]
+    /// @param function [LoadFunctions#READ], [LoadFunctions#READ_BOOLEAN_OPERAND] or [LoadFunctions#STORE]
     private Expression convertValue(String function, Expression value, DataType type, DataType checkedType) {
         boolean isTextTarget = TypeRules.isString(type) && !type.equals(UntypedFields.TYPE);
         if (value instanceof Call call && isText(call) && !isTextTarget) {
@@ -129,7 +133,11 @@ final class ConversionPlanner {
             }
             if (isExtremum(call) && (isNumber(type) || TypeRules.isTemporal(type))) {
                 List<Expression> arguments = call.arguments().stream()
-                        .map(argument -> convertValue(LoadFunctions.READ, argument, getReadType(type), checkedType))
+                        .map(argument -> convertValue(
+                                function.equals(LoadFunctions.STORE) ? LoadFunctions.READ : function,
+                                argument,
+                                getReadType(type),
+                                checkedType))
                         .toList();
                 return convertResolved(function, binder.bindCall(call.function(), arguments), type, checkedType);
             }
@@ -145,7 +153,7 @@ final class ConversionPlanner {
     }
 
     private Expression convertResolved(String function, Expression value, DataType type, DataType checkedType) {
-        if (function.equals(LoadFunctions.READ)
+        if (!function.equals(LoadFunctions.STORE)
                 && (!isText(value) || value.type().equals(type))) {
             return Coercions.castExpression(value, type);
         }

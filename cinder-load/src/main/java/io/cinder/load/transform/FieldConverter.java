@@ -65,12 +65,12 @@ final class FieldConverter {
         return castValue(literalCaster, type, text);
     }
 
-    /// Converts as SQL does for a condition: besides the spellings of BOOLEAN, any number but 0 is true.
-    Object convertCondition(Object value, TextOrigin origin) throws InvalidValueException {
+    /// Returns 1 or 0 for the spellings of BOOLEAN, and otherwise the number in `value`.
+    double convertBooleanOperand(Object value, TextOrigin origin) throws InvalidValueException {
         try {
-            return convertText(value, DataType.BOOLEAN, origin);
+            return (Boolean) convertText(value, DataType.BOOLEAN, origin) ? 1 : 0;
         } catch (InvalidValueException _) {
-            return (Double) convertText(value, DataType.DOUBLE, origin) != 0;
+            return (Double) convertText(value, DataType.DOUBLE, origin);
         }
     }
 

@@ -15,6 +15,9 @@ final class LoadFunctions {
     /// [GroupingCheck] applies.
     static final String READ = "read text";
 
+    /// Like [#READ], for a comparison with a BOOLEAN. Returns a DOUBLE, which is 1 or 0 for the spellings of BOOLEAN.
+    static final String READ_BOOLEAN_OPERAND = "read boolean operand";
+
     /// Returns an untyped field, or NULL if it is blank and would be NULL as a number.
     static final String NULL_IF_BLANK = "null if blank";
 

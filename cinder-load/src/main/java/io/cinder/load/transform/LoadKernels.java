@@ -51,7 +51,7 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
 
     Optional<Evaluator> findKernel(Expression.Call call) {
         Evaluator kernel = switch (call.function()) {
-            case LoadFunctions.STORE, LoadFunctions.READ -> createConversion(call);
+            case LoadFunctions.STORE, LoadFunctions.READ, LoadFunctions.READ_BOOLEAN_OPERAND -> createConversion(call);
             case LoadFunctions.NULL_IF_BLANK -> this::replaceBlanks;
             case LoadFunctions.COMPARE_ORDER -> arguments -> compareFields(arguments, true);
             case LoadFunctions.COMPARE_EQUALITY -> arguments -> compareFields(arguments, false);
@@ -80,6 +80,7 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
                 requireNonNull(((Expression.Constant) call.arguments().get(1)).text()));
         DataType checkedType = call.arguments().getLast().type();
         boolean isStored = call.function().equals(LoadFunctions.STORE);
+        boolean isBooleanOperand = call.function().equals(LoadFunctions.READ_BOOLEAN_OPERAND);
         // An expression that writes points has dealt with the separators, unless the result is the column's text.
         boolean checksGrouping = TypeRules.isNumeric(target)
                 && (origin == TextOrigin.INPUT
@@ -91,8 +92,11 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
             if (checksGrouping) {
                 converter.checkGrouping(value, checkedType);
             }
+            if (isBooleanOperand) {
+                return converter.convertBooleanOperand(value, origin);
+            }
             return !isStored && target.equals(DataType.BOOLEAN)
-                    ? converter.convertCondition(value, origin)
+                    ? converter.convertBooleanOperand(value, origin) != 0
                     : converter.convertText(value, target, origin);
         });
     }

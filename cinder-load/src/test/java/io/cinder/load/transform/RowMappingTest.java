@@ -392,6 +392,24 @@ class RowMappingTest {
                 .hasMessage("The load has ended");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2   | x = true               | 0
+            2   | x <> true              | 1
+            2   | x = false              | 0
+            2   | ifnull(x, false) = true | 0
+            2   | x IN (true, false)     | 0
+            2   | x IS TRUE              | 1
+            1.0 | x = true               | 1
+            yes | x = true               | 1
+            n   | ifnull(x, true) = false | 1
+            """)
+    void comparesAFieldWithABooleanAsANumber(String field, String condition, int expected) {
+        Outcome outcome = load(WIDE_TABLE, field, Map.of("columns", "x, id = if(%s, 1, 0)".formatted(condition)));
+
+        assertThat(outcome.rows()).isEqualTo("[[%d, null, null]]".formatted(expected));
+    }
+
     private static String listFields(String expression) {
         return expression.contains("y") ? "x, y" : "x, _";
     }

@@ -112,7 +112,10 @@ public final class Coercions {
         if (!TypeRules.isString(operand.type()) || TypeRules.isString(otherType)) {
             return operand;
         }
-        if (operand.type().equals(TypeRules.NULL_TYPE) || otherType.equals(DataType.BOOLEAN)) {
+        if (otherType.equals(DataType.BOOLEAN) && !operand.type().equals(TypeRules.NULL_TYPE)) {
+            return BooleanText.convertOperand(operand);
+        }
+        if (operand.type().equals(TypeRules.NULL_TYPE)) {
             return castExpression(operand, otherType);
         }
         Expression converted =
