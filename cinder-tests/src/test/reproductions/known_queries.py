@@ -2,7 +2,6 @@
 
 unread_results:      60 HTTP clients leave a large result unread. The control has 2. Expected: a small COUNT(*) succeeds in 15 s.
 competing_queries:   8 clients repeat, for 20 s, a join that fits alone. The control has 1. Expected: a quarter of the control's rate.
-streaming_node_dies: the replica that streams a 60 MB tablet is killed. The control kills another replica. Expected: all rows arrive.
 
 Needs the Python package pymysql.
 """
@@ -85,20 +84,4 @@ def get_query_bytes(client: Client) -> float:
     return float(re.search(r'^cinder_memory_used_bytes\{\w+="query"} (\S+)', metrics, re.MULTILINE).group(1))
 
 
-def streaming_node_dies(cluster: Cluster) -> str:
-    holders = cluster.clients[0].fetch_records("SHOW TABLETS FROM large_table")[0]["Replicas"].split(",")
-    connection = open_query(next(client for client in cluster.clients if client.name not in holders), "SELECT * FROM large_table")
-    time.sleep(4)
-    victim = (min if IS_CONTROL else max)((client for client in cluster.clients if client.name in holders), key=get_query_bytes)
-    cluster.kill(victim.name)
-    try:
-        rows = read_response(connection).body["rows"]
-    except RequestError as error:
-        raise BarFailure(f"with two of three replicas healthy, the result ends with {error}") from error
-    finally:
-        cluster.start()
-    require(sorted(row[0] for row in rows) == list(range(ROW_COUNT)), f"the result has {len(rows)} rows, or repeats some")
-    return f"row_count={len(rows)}"
-
-
-run_cases([unread_results, competing_queries, streaming_node_dies], start_loaded_cluster)
+run_cases([unread_results, competing_queries], start_loaded_cluster)

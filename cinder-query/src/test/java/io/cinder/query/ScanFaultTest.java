@@ -1,21 +1,26 @@
 package io.cinder.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScanFaultTest {
     private static final String TOTALS_QUERY = "SELECT COUNT(*), SUM(id) FROM t";
@@ -67,7 +72,7 @@ class ScanFaultTest {
 
     @Test
     void releasesSnapshotsWhenResultIsClosedEarly() {
-        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        SimulatedQueryCluster cluster = createClusterWithFullDisk();
         try (QueryResult result =
                 cluster.engine.executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(null))) {
             result.readBatch();
@@ -78,7 +83,7 @@ class ScanFaultTest {
 
     @Test
     void keepsIdleScanOpenOnlyWhileItsCallerLives() {
-        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        SimulatedQueryCluster cluster = createClusterWithFullDisk();
         cluster.engine
                 .executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(null))
                 .readBatch();
@@ -98,13 +103,7 @@ class ScanFaultTest {
                     List.<Consumer<SimulatedProcess>>of(SimulatedProcess::pause, SimulatedProcess::kill)) {
                 SimulatedQueryCluster cluster = createCluster(frameCount);
                 SimulatedProcess node = cluster.processes.get(1);
-                var remainingCount = new AtomicInteger(frameCount);
-                cluster.simulation.getNetwork().setFrameFilter(frame -> {
-                    if (frame.source().equals(node.getAddress()) && remainingCount.decrementAndGet() == 0) {
-                        cluster.simulation.schedule(Duration.ZERO, () -> fault.accept(node));
-                    }
-                    return true;
-                });
+                runAfterFrames(cluster, node, frameCount, () -> fault.accept(node));
                 assertThat(cluster.queryRows("SELECT id FROM t"))
                         .as("frameCount=%d", frameCount)
                         .hasSize(1000)
@@ -139,7 +138,7 @@ class ScanFaultTest {
 
     @Test
     void streamsTabletsThatExceedBuffer() {
-        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        SimulatedQueryCluster cluster = createClusterWithFullDisk();
         assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000).doesNotHaveDuplicates();
     }
 
@@ -175,6 +174,59 @@ class ScanFaultTest {
         cluster.tables.corruptNextRead();
         assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(TOTALS);
         assertThat(cluster.tables.getCorruptionReportCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT id % 7 FROM t", "SELECT id % 500, COUNT(*) FROM t GROUP BY 1"})
+    void replacesNodeThatStopsWithinResultThatExceedsBuffer(String sql) {
+        List<String> expected =
+                createCluster(1).queryRows(sql).stream().sorted().toList();
+        for (int frameCount = 1; frameCount < 24; frameCount++) {
+            for (Consumer<SimulatedProcess> fault :
+                    List.<Consumer<SimulatedProcess>>of(SimulatedProcess::kill, SimulatedProcess::pause)) {
+                SimulatedQueryCluster cluster = createCluster(frameCount, 1 << 24, STREAMING);
+                SimulatedProcess node = cluster.processes.get(1);
+                runAfterFrames(cluster, node, frameCount, () -> {
+                    fault.accept(node);
+                    // The next replica then returns the rows in another order.
+                    assertThatCode(cluster.tables::mergeSegments).doesNotThrowAnyException();
+                });
+                assertThat(cluster.queryRows(sql).stream().sorted())
+                        .as("frameCount=%d", frameCount)
+                        .isEqualTo(expected);
+                assertThat(cluster.processes.getFirst().getDisk().getUsedBytes())
+                        .isZero();
+                assertThat(cluster.processes.getFirst().getDisk().listFiles()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void streamsResultWhenItsTemporaryFileCannotBeWritten() {
+        for (Consumer<SimulatedProcess> fault : List.<Consumer<SimulatedProcess>>of(
+                node -> node.getDisk().setErrorProbability(1), node -> node.stallWorkers(Set.of(WorkClass.BULK_IO)))) {
+            SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+            fault.accept(cluster.processes.getFirst());
+            assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000).doesNotHaveDuplicates();
+        }
+    }
+
+    private static void runAfterFrames(
+            SimulatedQueryCluster cluster, SimulatedProcess sender, int frameCount, Runnable action) {
+        var remainingCount = new AtomicInteger(frameCount);
+        cluster.simulation.getNetwork().setFrameFilter(frame -> {
+            if (frame.source().equals(sender.getAddress()) && remainingCount.decrementAndGet() == 0) {
+                cluster.simulation.schedule(Duration.ZERO, action);
+            }
+            return true;
+        });
+    }
+
+    /// The node of the queries has no space for a temporary file, so it streams each tablet.
+    private static SimulatedQueryCluster createClusterWithFullDisk() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        cluster.processes.getFirst().getDisk().setCapacityBytes(1);
+        return cluster;
     }
 
     private static SimulatedQueryCluster createCluster(long seed) {

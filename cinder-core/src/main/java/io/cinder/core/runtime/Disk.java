@@ -12,6 +12,19 @@ public interface Disk {
     /// Creates an empty file, and fails if `path` exists.
     DiskFile createFile(String path) throws IOException;
 
+    /// Creates a file and deletes it while it is open, so that a crash leaves none of its contents behind.
+    default DiskFile createTemporaryFile(String path) throws IOException {
+        delete(path);
+        DiskFile file = createFile(path);
+        try {
+            delete(path);
+        } catch (IOException failure) {
+            file.close();
+            throw failure;
+        }
+        return file;
+    }
+
     /// Opens an existing file for reading and writing.
     DiskFile openFile(String path) throws IOException;
 

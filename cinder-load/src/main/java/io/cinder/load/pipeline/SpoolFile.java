@@ -12,11 +12,8 @@ final class SpoolFile implements RandomAccessInput, Closeable {
     private final DiskFile file;
     private long sizeBytes;
 
-    /// The file is deleted while it is open, so that a crash leaves none of its contents behind.
     SpoolFile(Disk disk, String path) throws IOException {
-        disk.delete(path);
-        file = disk.createFile(path);
-        disk.delete(path);
+        file = disk.createTemporaryFile(path);
     }
 
     void appendBytes(ByteBuffer bytes) throws IOException {

@@ -237,7 +237,7 @@ public final class Pushdown {
         UnaryOperator<PlanNode> takeFirstRows =
                 node -> keys.isEmpty() ? new PlanNode.Limit(node, 0, end) : new PlanNode.Sort(node, keys, end);
         PlanNode sorted = takeFirstRows.apply(
-                input instanceof Gather gather && end <= MAX_TOP_ROW_COUNT
+                input instanceof Gather gather && (keys.isEmpty() || end <= MAX_TOP_ROW_COUNT)
                         ? gather.withFragment(takeFirstRows.apply(gather.fragment()))
                         : input);
         return offset == 0 ? sorted : new PlanNode.Limit(sorted, offset, end);

@@ -40,8 +40,9 @@ import org.jspecify.annotations.Nullable;
 /// Memory for a page is reserved before it is requested, and the request states that size.
 ///
 /// To bound memory, a scan with a large result is *split*: each attempt then has one tablet, and few run ahead of the
-/// reader. If even one tablet's result is too large to buffer, it is accepted early and streamed. Replicas order their
-/// rows differently, so a failure of that node fails the scan with a retryable error.
+/// reader. If even one tablet's result is too large to buffer, it goes to a [ResultSpool]. Without another
+/// replica, or if the disk cannot take it, it is accepted early and streamed. Replicas order their rows differently,
+/// so a failure of that node then fails the scan with a retryable error.
 public final class DistributedScan {
     /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
     /// reads.
@@ -75,6 +76,7 @@ public final class DistributedScan {
     private long readerBytes;
 
     private boolean isSplit;
+    private boolean hasSpoolFailed;
 
     private @Nullable CompletableFuture<Batches> reader;
     private @Nullable CinderException failure;
@@ -160,7 +162,9 @@ public final class DistributedScan {
             return;
         }
         int firstPageBytes = Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount);
-        var attempt = new ScanAttempt(createScan(nodeId, assigned, firstPageBytes), assigned);
+        RemoteScan scan = createScan(nodeId, assigned, firstPageBytes);
+        var attempt =
+                new ScanAttempt(scan, assigned, new ResultSpool(environment, scan.getScanId(), config.windowBytes()));
         assigned.forEach(tablet -> tablet.addAttempt(attempt));
         router.countRequest(reason);
         attempts.startAttempt(
@@ -191,12 +195,65 @@ public final class DistributedScan {
 
     /// Completes when the whole result has arrived, or no more of it may be buffered.
     private CompletableFuture<Void> bufferPages(ScanAttempt attempt) {
-        return fetchPage(attempt)
-                .thenCompose(_ -> !attempt.scan().isComplete()
-                                && attempts.getPendingKeys().contains(attempt)
-                                && fitsBuffer(attempt)
-                        ? bufferPages(attempt)
-                        : CompletableFuture.allOf());
+        var result = new CompletableFuture<Void>();
+        bufferNextPage(attempt, result);
+        return result;
+    }
+
+    /// Composed futures would form a chain with the length of the result.
+    private void bufferNextPage(ScanAttempt attempt, CompletableFuture<Void> result) {
+        long requestNanos = scheduler.getNanoTime();
+        Futures.addCallback(
+                fetchPage(attempt),
+                scheduler,
+                _ -> {
+                    if (attempt.scan().isComplete() || !isPending(attempt)) {
+                        result.complete(null);
+                    } else if (!attempt.spool().hasBatches() && fitsBuffer(attempt)) {
+                        bufferNextPage(attempt, result);
+                    } else if (attempt.spool().hasBatches() || canSpool(attempt)) {
+                        postponeHedges(attempt, scheduler.getNanoTime() - requestNanos);
+                        spoolBatches(attempt, () -> bufferNextPage(attempt, result));
+                    } else {
+                        result.complete(null);
+                    }
+                },
+                result::completeExceptionally);
+    }
+
+    private boolean isPending(ScanAttempt attempt) {
+        return attempts.getPendingKeys().contains(attempt);
+    }
+
+    private boolean canSpool(ScanAttempt attempt) {
+        return !isCombined() && !hasSpoolFailed && attempt.tablets().getFirst().hasSeveralReplicas();
+    }
+
+    private void spoolBatches(ScanAttempt attempt, Runnable onWritten) {
+        Futures.addCallback(
+                attempt.spool().appendBatches(attempt.scan().takeBatches()),
+                scheduler,
+                _ -> {
+                    if (isPending(attempt)) {
+                        onWritten.run();
+                    }
+                },
+                _ -> {
+                    hasSpoolFailed = true;
+                    if (isPending(attempt)) {
+                        discardAttempt(attempt);
+                        sendMissingAttempts();
+                    }
+                });
+    }
+
+    /// A large result that keeps arriving is not requested twice.
+    private void postponeHedges(ScanAttempt attempt, long pageNanos) {
+        attempt.tablets().getFirst().copyPendingAttempts().stream()
+                .filter(competitor -> !competitor.equals(attempt)
+                        && competitor.spool().getSizeBytes() <= attempt.spool().getSizeBytes())
+                .forEach(this::discardAttempt);
+        scheduleHedge(config.hedgeDelay().multipliedBy(SILENT_HEDGE_FACTOR).plusNanos(pageNanos));
     }
 
     private CompletableFuture<Void> fetchPage(ScanAttempt attempt) {
@@ -328,6 +385,7 @@ public final class DistributedScan {
     private void discardAttempt(ScanAttempt attempt) {
         removePending(attempt);
         attempt.scan().close();
+        attempt.spool().close();
     }
 
     private void completeRead() {
@@ -339,7 +397,7 @@ public final class DistributedScan {
         List<ByteBuffer> batches = new ArrayList<>();
         List<StepStatistics> statistics = new ArrayList<>();
         while (failure == null && !readableAttempts.isEmpty()) {
-            statistics.addAll(readableAttempts.element().scan().getStatistics());
+            statistics.addAll(readableAttempts.element().scan().takeStatistics());
             batches.addAll(consumeBatches(readableAttempts.remove()));
         }
         if (failure != null) {
@@ -352,13 +410,14 @@ public final class DistributedScan {
     private List<ByteBuffer> consumeBatches(ScanAttempt attempt) {
         readerBytes += attempt.scan().getBufferedBytes();
         List<ByteBuffer> batches = attempt.scan().takeBatches();
-        if (attempt.scan().isComplete()) {
+        if (attempt.scan().isComplete() && !attempt.spool().hasBatches()) {
+            attempt.spool().close();
             acceptedAttempts.remove(attempt);
             unreadTabletCount -= attempt.tablets().size();
             sendMissingAttempts();
         } else {
             Futures.addCallback(
-                    fetchPage(attempt),
+                    attempt.spool().hasBatches() ? readSpooledPage(attempt) : fetchPage(attempt),
                     scheduler,
                     _ -> {
                         readableAttempts.add(attempt);
@@ -369,11 +428,18 @@ public final class DistributedScan {
         return batches;
     }
 
+    private CompletableFuture<Void> readSpooledPage(ScanAttempt attempt) {
+        CompletableFuture<List<ByteBuffer>> page = attempt.spool().readPage();
+        updateMemoryUsage();
+        return page.thenAccept(attempt.scan()::addBatches);
+    }
+
     private void updateMemoryUsage() {
         try {
             memory.setSizeBytes(readerBytes
                     + streamAttempts()
-                            .mapToLong(attempt -> attempt.scan().getReservedBytes())
+                            .mapToLong(attempt -> attempt.scan().getReservedBytes()
+                                    + attempt.spool().getReservedBytes())
                             .sum());
         } catch (CinderException exceeded) {
             failScan(exceeded);

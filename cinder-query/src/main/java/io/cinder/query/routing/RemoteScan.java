@@ -55,6 +55,10 @@ final class RemoteScan {
         return nodeId;
     }
 
+    long getScanId() {
+        return start.scanId();
+    }
+
     long getStartNanos() {
         return startNanos;
     }
@@ -69,8 +73,10 @@ final class RemoteScan {
     }
 
     /// Returns none before the last page.
-    List<StepStatistics> getStatistics() {
-        return statistics;
+    List<StepStatistics> takeStatistics() {
+        List<StepStatistics> taken = statistics;
+        statistics = List.of();
+        return taken;
     }
 
     boolean isComplete() {
@@ -86,15 +92,19 @@ final class RemoteScan {
     }
 
     void addPage(Page page) {
-        batches.addAll(page.batches());
+        addBatches(page.batches());
         statistics = page.statistics();
-        bufferedBytes += page.getSizeBytes();
         // Pages grow with the buffer, so a large result needs few round trips, and reserves at most twice its size.
         nextPageBytes = Math.max(Math.clamp(bufferedBytes, start.maxPageBytes(), maxPageBytes), page.nextBatchBytes());
         nextRequest = page.last()
                 ? null
                 : new ScanRequest.Continue(start.scanId(), page.executionId(), page.pageIndex() + 1, nextPageBytes);
         scheduleRenewal();
+    }
+
+    void addBatches(List<ByteBuffer> added) {
+        batches.addAll(added);
+        bufferedBytes += added.stream().mapToLong(ByteBuffer::remaining).sum();
     }
 
     List<ByteBuffer> takeBatches() {

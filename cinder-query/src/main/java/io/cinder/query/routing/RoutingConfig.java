@@ -9,7 +9,7 @@ import java.time.Duration;
 /// @param maxFailureCount the failed requests for one tablet after which the scan fails
 /// @param windowBytes the first pages of all nodes of a scan together, and the limit of each later page
 /// @param maxCombinedResultBytes if a scan buffers more, its incomplete results are requested again, tablet by tablet
-/// @param maxBufferedResultBytes above this, a result of one tablet is streamed, so its node cannot be replaced
+/// @param maxBufferedResultBytes above this, a result of one tablet goes to a temporary file
 public record RoutingConfig(
         Duration hedgeDelay,
 

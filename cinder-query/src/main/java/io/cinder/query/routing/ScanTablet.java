@@ -83,6 +83,10 @@ final class ScanTablet {
                 && pendingAttempts.size() < target.nodeIds().size();
     }
 
+    boolean hasSeveralReplicas() {
+        return target.nodeIds().size() > 1;
+    }
+
     boolean hasUntriedReplica() {
         return !failedNodeIds.containsAll(target.nodeIds());
     }

@@ -1,0 +1,22 @@
+# PROMISE-13: a query with a large result failed with the node that streamed it
+
+**Found by** an independent test of the known issues, run by a model.
+
+**Symptom.** `SELECT *` of a 60 MB tablet ended with an error when its replica was killed, although two others were healthy.
+
+**Cause.** A tablet's result above 1/32 of the heap was passed on before it was complete. Replicas order their rows
+differently, so no other could continue it.
+
+**Fix.** Such a result goes to a `ResultSpool`, a deleted temporary file with checksums, and is passed on only when complete.
+Retries and hedges then work as for a small one, with replicas of any release. Each page postpones the hedge. A `LIMIT`
+without an order now always reaches the replicas, so that they send no more than it needs.
+
+**Rejected.** Resuming at a row position: merges and parallel tasks change the order. Skipping the rows already returned, by
+their hashes: partial aggregates differ between two runs. Requesting slices that fit in memory: each would scan the whole tablet.
+
+**Test.** `ScanFaultTest.replacesNodeThatStopsWithinResultThatExceedsBuffer`. The three tests of streaming now fill the disk.
+
+**Cost.** The first row of such a tablet waits for its last, also below a local join with a `LIMIT`. A scan has up to four files.
+
+**Remains.** If the disk of the query's own node is also nearly full, stalled or failing, the rows are streamed as before. If
+it fails while a finished file is read, the query fails.
