@@ -68,6 +68,11 @@ final class SimulatedQueryCluster {
     }
 
     static QuerySession createSession(@Nullable Integer replicaNumber, boolean storesResult, Duration timeout) {
+        return createSession(replicaNumber, storesResult, timeout, new QueryCancellation());
+    }
+
+    static QuerySession createSession(
+            @Nullable Integer replicaNumber, boolean storesResult, Duration timeout, QueryCancellation cancellation) {
         return new QuerySession(
                 "db",
                 "root",
@@ -76,7 +81,7 @@ final class SimulatedQueryCluster {
                 timeout,
                 (_, _, _) -> {},
                 SessionValues.NONE,
-                new QueryCancellation(),
+                cancellation,
                 storesResult,
                 Set.of(),
                 null);

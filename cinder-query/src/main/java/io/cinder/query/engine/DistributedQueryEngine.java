@@ -75,6 +75,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final Environment environment;
     private final MetadataClient metadata;
     private final QueryMemoryPool memoryPool;
+    private final MemoryArbiter arbiter;
     private final QueryAdmission admission;
     private final CarrierPermits carriers;
     private final ScanRouter router;
@@ -96,7 +97,8 @@ public final class DistributedQueryEngine implements QueryEngine {
         memoryPool = new QueryMemoryPool(
                 share.createChild(share.getName(), Math.min(share.getGuaranteedBytes(), totalBytes), totalBytes),
                 config.maxQueryMemoryBytes());
-        admission = new QueryAdmission(config, memoryPool);
+        arbiter = new MemoryArbiter(memoryPool);
+        admission = new QueryAdmission(config, memoryPool, arbiter);
         carriers = new CarrierPermits(environment.workers().getParallelism(WorkClass.QUERY));
         router = new ScanRouter(node, config.routing(), registry);
         scans = new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry);
@@ -154,9 +156,9 @@ public final class DistributedQueryEngine implements QueryEngine {
     public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
         var cpuMeter = new CpuMeter(lastQueryId.incrementAndGet(), environment.scheduler()::getNanoTime);
         var deadline = new QueryDeadline(environment.scheduler(), session, cpuMeter, carriers);
-        admission.acquirePermit(deadline);
         var resources = new QueryResources(deadline, memoryPool.openAccount("a query"));
-        resources.addCleanupAction(admission::releasePermit);
+        admission.acquirePermit(resources);
+        resources.addCleanupAction(() -> admission.releasePermit(resources));
         resources.addCleanupAction(() ->
                 durations.observe(Unit.nanosToSeconds(deadline.getElapsedTime().toNanos())));
         try {
@@ -182,8 +184,32 @@ public final class DistributedQueryEngine implements QueryEngine {
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
         PlanNode root = createPhysicalPlan(resolved, session, deadline, selectTablets);
 
-        var rootContext = new ExecutionContext(memory, deadline::checkActive);
-        var factory = new OperatorFactory(
+        var explainer = new PlanExplainer(gather -> selectTablets.apply(gather).size());
+        return new RunningQuery(
+                query.mode() == ParsedQuery.Mode.EXECUTE
+                        ? describeColumns(query, resolved.plan(), root)
+                        : PlanExplainer.COLUMNS,
+                resolved.snapshotIndex(),
+                (execution, context) -> {
+                    OperatorFactory factory = createOperatorFactory(execution, context, session, selectTablets);
+                    return switch (query.mode()) {
+                        case EXECUTE -> factory.createOperator(root);
+                        case EXPLAIN_ANALYZE ->
+                            explainer.explainExecution(factory.createOperator(root), context.profile());
+                        default -> explainer.explainPlan(root);
+                    };
+                },
+                resources,
+                arbiter);
+    }
+
+    private OperatorFactory createOperatorFactory(
+            QueryResources execution,
+            ExecutionContext rootContext,
+            QuerySession session,
+            Function<PlanNode.Gather, List<ScanTarget>> selectTablets) {
+        QueryDeadline deadline = execution.getDeadline();
+        return new OperatorFactory(
                 rootContext,
                 environment.scheduler()::getNanoTime,
                 (source, context) -> {
@@ -195,28 +221,12 @@ public final class DistributedQueryEngine implements QueryEngine {
                                 selectTablets.apply(gather),
                                 deadline,
                                 context);
-                        resources.addCleanupAction(operator::close);
+                        execution.addCleanupAction(operator::close);
                         return operator;
                     }
                     return systemTables.openTable((PlanNode.SystemScan) source, session);
                 },
                 tasks -> deadline.awaitResult(runOnWorkers(tasks, deadline.getCpuMeter())));
-        if (query.mode() != ParsedQuery.Mode.EXECUTE) {
-            var explainer =
-                    new PlanExplainer(gather -> selectTablets.apply(gather).size());
-            return new RunningQuery(
-                    PlanExplainer.COLUMNS,
-                    resolved.snapshotIndex(),
-                    () -> query.mode() == ParsedQuery.Mode.EXPLAIN_ANALYZE
-                            ? explainer.explainExecution(factory.createOperator(root), rootContext.profile())
-                            : explainer.explainPlan(root),
-                    resources);
-        }
-        return new RunningQuery(
-                describeColumns(query, resolved.plan(), root),
-                resolved.snapshotIndex(),
-                () -> factory.createOperator(root),
-                resources);
     }
 
     private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks, CpuMeter cpuMeter) {

@@ -2,6 +2,7 @@ package io.cinder.query.engine;
 
 import com.google.common.util.concurrent.Monitor;
 import io.cinder.query.memory.QueryMemoryPool;
+import java.time.Duration;
 
 /// Makes queries wait while so many run that their fixed costs fill half of the memory that queries can get now, or
 /// while those of one more do not fit. Thread-safe.
@@ -9,15 +10,20 @@ final class QueryAdmission {
     /// Charged to each query for its physical plan and for the buffers that encode its result.
     static final long BASE_QUERY_BYTES = 1 << 20;
 
+    /// A query whose reader has not asked for rows for this long does not count as running.
+    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(1);
+
     private final Monitor monitor = new Monitor(/* fair= */ true);
     private final Monitor.Guard hasCapacity;
-    private int runningCount;
+    private final QueryMemoryPool pool;
+    private final MemoryArbiter arbiter;
+    private final long fixedBytes;
 
-    QueryAdmission(QueryConfig config, QueryMemoryPool pool) {
-        long fixedBytes = BASE_QUERY_BYTES + config.routing().windowBytes();
-        hasCapacity = monitor.newGuard(() -> runningCount == 0
-                || (runningCount * fixedBytes < pool.getCapacityBytes() / 2
-                        && fixedBytes < pool.getAvailableBytes() / 2));
+    QueryAdmission(QueryConfig config, QueryMemoryPool pool, MemoryArbiter arbiter) {
+        this.pool = pool;
+        this.arbiter = arbiter;
+        fixedBytes = BASE_QUERY_BYTES + config.routing().windowBytes();
+        hasCapacity = monitor.newGuard(() -> arbiter.getQueryCount() == 0 || (hasPermit() && hasMemory()));
     }
 
     int getWaitingCount() {
@@ -25,17 +31,30 @@ final class QueryAdmission {
     }
 
     /// Blocks until the query may run, or throws when it is cancelled or times out.
-    void acquirePermit(QueryDeadline deadline) {
+    void acquirePermit(QueryResources query) {
         while (!monitor.enterWhenUninterruptibly(hasCapacity, QueryDeadline.CANCELLATION_CHECK_INTERVAL)) {
-            deadline.checkRemainingTime();
+            query.getDeadline().checkRemainingTime();
+            if (!hasMemory()) {
+                arbiter.evictUnreadResult();
+            }
         }
-        runningCount++;
+        arbiter.addQuery(query);
         monitor.leave();
     }
 
-    void releasePermit() {
+    void releasePermit(QueryResources query) {
         monitor.enter();
-        runningCount--;
+        arbiter.removeQuery(query);
         monitor.leave();
+    }
+
+    private boolean hasPermit() {
+        long maxCount = Math.ceilDiv(pool.getCapacityBytes() / 2, fixedBytes);
+        return arbiter.getQueryCount() < maxCount
+                || arbiter.getQueryCount() - arbiter.countInactiveQueries(MAX_IDLE_TIME) < maxCount;
+    }
+
+    private boolean hasMemory() {
+        return fixedBytes < pool.getAvailableBytes() / 2;
     }
 }

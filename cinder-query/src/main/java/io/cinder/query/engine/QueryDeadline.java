@@ -2,6 +2,7 @@ package io.cinder.query.engine;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.query.CpuMeter;
 import io.cinder.query.QuerySession;
@@ -10,12 +11,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Enforces the timeout and the cancellation of one query on its caller's thread.
 final class QueryDeadline {
     static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private static final long TIME_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -87,6 +91,20 @@ final class QueryDeadline {
 
     private void releasePermit() {
         carriers.releasePermit(Thread.currentThread());
+    }
+
+    void evictResult() {
+        session.cancellation().evictResult();
+    }
+
+    /// Blocks until `condition` is true, or throws if the query must stop.
+    void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            checkRemainingTime();
+            awaitResult(Futures.callOnEventLoop(
+                    scheduler,
+                    () -> Futures.completeAfter(scheduler, POLL_INTERVAL).thenApply(_ -> true)));
+        }
     }
 
     <T> T awaitResult(CompletableFuture<T> future) {

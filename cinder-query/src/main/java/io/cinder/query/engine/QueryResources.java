@@ -1,14 +1,19 @@
 package io.cinder.query.engine;
 
 import io.cinder.query.memory.MemoryAccount;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/// What one admitted query holds on the node that received it. One thread at a time.
+/// What one admitted query holds on the node that received it. One thread at a time, but any thread may read its state.
 final class QueryResources implements AutoCloseable {
     private final QueryDeadline deadline;
     private final MemoryAccount memory;
     private final List<Runnable> cleanupActions = new ArrayList<>();
+
+    /// The elapsed time at which the query began to wait for its reader; null while it does not.
+    private volatile @Nullable Duration idleStart;
 
     QueryResources(QueryDeadline deadline, MemoryAccount memory) {
         this.deadline = deadline;
@@ -21,6 +26,20 @@ final class QueryResources implements AutoCloseable {
 
     MemoryAccount getMemory() {
         return memory;
+    }
+
+    /// Returns the resources of one execution, which the caller must close.
+    QueryResources openChild() {
+        return new QueryResources(deadline, memory.openChild());
+    }
+
+    void setIdle(boolean isIdle) {
+        idleStart = isIdle ? deadline.getElapsedTime() : null;
+    }
+
+    boolean isIdleFor(Duration duration) {
+        Duration start = idleStart;
+        return start != null && deadline.getElapsedTime().minus(start).compareTo(duration) >= 0;
     }
 
     void addCleanupAction(Runnable action) {

@@ -4,35 +4,51 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/// The result of a query, whose operators start at the first read.
+/// The result of a query, whose operators start at the first read. Until it has returned a row, it can start them
+/// again at the same snapshot.
 final class RunningQuery implements QueryResult {
     /// A protocol assembles each row in a buffer that doubles, and copies it to another.
     private static final int ENCODED_ROW_COPY_COUNT = 4;
 
+    /// A restarted query has priority only over the queries of its node, not over scans or loads.
+    private static final int MAX_RESTART_COUNT = 3;
+
     private final List<ResultColumn> columns;
     private final long snapshotIndex;
-    private final Supplier<Operator> createRoot;
+    private final BiFunction<QueryResources, ExecutionContext, Operator> createRoot;
     private final MemoryAccount encodingMemory;
     private final QueryResources resources;
+    private final MemoryArbiter arbiter;
+    private QueryResources execution;
     private @Nullable Operator root;
     private boolean isClosed;
 
     RunningQuery(
-            List<ResultColumn> columns, long snapshotIndex, Supplier<Operator> createRoot, QueryResources resources) {
+            List<ResultColumn> columns,
+            long snapshotIndex,
+            BiFunction<QueryResources, ExecutionContext, Operator> createRoot,
+            QueryResources resources,
+            MemoryArbiter arbiter) {
         this.columns = columns;
         this.snapshotIndex = snapshotIndex;
         this.createRoot = createRoot;
         this.encodingMemory = resources.getMemory().openChild();
         this.resources = resources;
+        this.arbiter = arbiter;
+        execution = resources.openChild();
+        resources.setIdle(true);
     }
 
     @Override
@@ -55,15 +71,68 @@ final class RunningQuery implements QueryResult {
 
     @Override
     public @Nullable ColumnBatch readBatch() {
-        return resources.getDeadline().<@Nullable ColumnBatch>runStep(this::computeBatch);
+        resources.setIdle(false);
+        try {
+            return resources.getDeadline().<@Nullable ColumnBatch>runStep(this::computeBatch);
+        } finally {
+            resources.setIdle(true);
+        }
     }
 
     private @Nullable ColumnBatch computeBatch() {
         checkState(!isClosed, "The result is closed");
-        if (root == null) {
-            root = createRoot.get();
+        if (root != null) {
+            return readRows(root);
         }
-        for (ColumnBatch batch = root.readBatch(); batch != null; batch = root.readBatch()) {
+        try {
+            return computeFirstBatch();
+        } finally {
+            arbiter.endRestart(resources);
+        }
+    }
+
+    private @Nullable ColumnBatch computeFirstBatch() {
+        for (int restartCount = 0; ; restartCount++) {
+            try {
+                return startExecution(restartCount > 0);
+            } catch (CinderException failure) {
+                if (failure.getCode() != ErrorCode.OVERLOADED || restartCount == MAX_RESTART_COUNT) {
+                    throw failure;
+                }
+                execution.close();
+                execution = resources.openChild();
+                // A waiting query has no buffers, so from now on each execution is charged for them.
+                resources.getMemory().addBytes(restartCount == 0 ? -QueryAdmission.BASE_QUERY_BYTES : 0);
+                awaitRestart(failure);
+            }
+        }
+    }
+
+    private @Nullable ColumnBatch startExecution(boolean isRestart) {
+        execution.getMemory().addBytes(isRestart ? QueryAdmission.BASE_QUERY_BYTES : 0);
+        Operator operator = createRoot.apply(execution, new ExecutionContext(execution.getMemory(), this::checkActive));
+        ColumnBatch batch = readRows(operator);
+        root = operator;
+        return batch;
+    }
+
+    private void awaitRestart(CinderException refusal) {
+        try {
+            arbiter.awaitRestart(resources);
+        } catch (CinderException failure) {
+            throw failure.getCode() == ErrorCode.TIMEOUT ? refusal : failure;
+        }
+    }
+
+    private void checkActive() {
+        resources.getDeadline().checkActive();
+        if (root == null) {
+            arbiter.checkPriority(resources);
+        }
+    }
+
+    private @Nullable ColumnBatch readRows(Operator operator) {
+        for (ColumnBatch batch = operator.readBatch(); batch != null; batch = operator.readBatch()) {
             if (batch.getRowCount() > 0) {
                 encodingMemory.ensureSizeBytes(ENCODED_ROW_COPY_COUNT * Longs.max(batch.sumStringLengthsByRow()));
                 return batch;
@@ -76,6 +145,7 @@ final class RunningQuery implements QueryResult {
     public void close() {
         isClosed = true;
         root = null;
+        execution.close();
         resources.close();
     }
 }

@@ -48,7 +48,7 @@ final class OpenCursors {
         if (cursor == null) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "statementId=%d has no open cursor: a cursor closes after its last row, an error or query_timeout"
+                    "statementId=%d has no open cursor: a cursor closes after its last row, an error or query_timeout, and an idle one if other queries need its memory"
                             .formatted(statementId));
         }
         boolean staysOpen = false;

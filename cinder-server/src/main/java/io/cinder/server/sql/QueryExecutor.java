@@ -32,6 +32,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
         QueryResult result = openResult(statement, context, false, Set.of());
+        context.allowEviction();
 
         return new StatementResult.Rows(
                 result.getColumns(),
@@ -120,7 +121,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
             QuerySession.AccessCheck accessCheck) {
         SessionVariables variables = context.getSession().getVariables();
 
-        var cancellation = new QueryCancellation();
+        var cancellation = new QueryCancellation(context::evictResult);
         context.addCancelListener(cancellation::cancel);
         return new QuerySession(
                 databaseName,

@@ -25,7 +25,7 @@ public final class ResultCursor implements AutoCloseable {
     }
 
     public boolean isExpired() {
-        return context.getRemainingTime().isZero();
+        return context.isCancelled() || context.getRemainingTime().isZero();
     }
 
     /// Returns the next row, or nothing after the last. `KILL QUERY` cancels a call that blocks.

@@ -61,6 +61,7 @@ public final class StatementContext {
     private boolean columnsOnly;
     private @Nullable Instant fixedTime;
     private boolean changeRequested;
+    private volatile boolean isEvictable;
     private volatile @Nullable QueryResult lastQuery;
 
     StatementContext(NodeContext node, Session session, @Nullable String databaseName, String sql) {
@@ -206,6 +207,26 @@ public final class StatementContext {
 
     void cancel(CinderException reason) {
         cancellation.complete(reason);
+    }
+
+    boolean isCancelled() {
+        return cancellation.isDone();
+    }
+
+    /// Marks a statement whose rows go to its client.
+    void allowEviction() {
+        isEvictable = true;
+    }
+
+    /// Any thread may call this.
+    void evictResult() {
+        if (isEvictable) {
+            cancel(new CinderException(ErrorCode.OVERLOADED, "Other queries needed the memory of the unread result"));
+            // Only a disconnection ends a blocked write. An idle cursor closes by itself.
+            if (session.findRunningStatement().filter(this::equals).isPresent()) {
+                session.disconnectClient();
+            }
+        }
     }
 
     /// Waits for `future` until the statement is cancelled or times out.
