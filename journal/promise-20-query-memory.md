@@ -20,6 +20,6 @@ broadcasting a subquery: the replicas would send the rows of the outer table for
 trip. Such a join reads ahead up to 1/16 of the query's memory. A frame whose start moves takes 64 bytes per row in it, and its sum
 of doubles can differ in the last digit from that of 0.2.0.
 
-**Remains.** If the outer input is estimated above 100,000 rows, the subquery is grouped completely, to be sent to the
-replicas. With millions of inner keys that can fail for memory, even if the conditions keep few outer rows. The equal
-join works.
+**Large outer tables.** If the outer input was estimated above 100,000 rows, the subquery was grouped completely, to be sent to
+the replicas, which failed even if the conditions kept three outer rows. After such a refusal, the query now runs again without
+that broadcast, so that `JoinKeyFilter` applies. That costs the time of the first attempt.

@@ -48,6 +48,10 @@ class StreamingMemoryTest {
     @ValueSource(
             strings = {
                 "SELECT id FROM refunds WHERE id IN (SELECT id FROM sales)",
+                "SELECT id FROM sales WHERE id + 0 < 3 AND id IN (SELECT id FROM sales)",
+                "SELECT id FROM sales r WHERE id + 0 < 3 AND EXISTS (SELECT 1 FROM sales s WHERE s.id = r.id)",
+                "SELECT id FROM sales WHERE id + 0 < 3 AND id NOT IN (SELECT id + 3 FROM sales)",
+                "SELECT (SELECT MAX(s.id) FROM sales s WHERE s.id = r.id) FROM sales r WHERE id + 0 < 3",
                 "SELECT id FROM refunds r WHERE EXISTS (SELECT 1 FROM sales s WHERE s.id = r.id)",
                 "SELECT id FROM refunds WHERE id NOT IN (SELECT id + 3 FROM sales)",
                 "SELECT (SELECT MAX(s.id) FROM sales s WHERE s.id = r.id) FROM refunds r",

@@ -3,6 +3,7 @@ package io.cinder.query.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
@@ -59,6 +60,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -182,23 +184,29 @@ public final class DistributedQueryEngine implements QueryEngine {
         ParsedQuery query = resolved.query();
         Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> TabletSelector.selectTablets(
                 requireNonNull(resolved.tables().get(gather.tableName())), gather.getScan(), session.replicaNumber());
-        PlanNode root = createPhysicalPlan(resolved, session, deadline, selectTablets);
+        PlanNode root = createPhysicalPlan(resolved, session, deadline, selectTablets, /* broadcastsGroups= */ true);
 
         var explainer = new PlanExplainer(gather -> selectTablets.apply(gather).size());
+        Function<Supplier<PlanNode>, RunningQuery.Plan> createPlan = getRoot -> (execution, context) -> {
+            OperatorFactory factory = createOperatorFactory(execution, context, session, selectTablets);
+            return switch (query.mode()) {
+                case EXECUTE -> factory.createOperator(getRoot.get());
+                case EXPLAIN_ANALYZE ->
+                    explainer.explainExecution(factory.createOperator(getRoot.get()), context.profile());
+                default -> explainer.explainPlan(getRoot.get());
+            };
+        };
+        List<RunningQuery.Plan> plans = Lists.newArrayList(createPlan.apply(() -> root));
+        if (JoinDistributor.hasBroadcastGroups(root)) {
+            plans.add(createPlan.apply(() ->
+                    createPhysicalPlan(resolved, session, deadline, selectTablets, /* broadcastsGroups= */ false)));
+        }
         return new RunningQuery(
                 query.mode() == ParsedQuery.Mode.EXECUTE
                         ? describeColumns(query, resolved.plan(), root)
                         : PlanExplainer.COLUMNS,
                 resolved.snapshotIndex(),
-                (execution, context) -> {
-                    OperatorFactory factory = createOperatorFactory(execution, context, session, selectTablets);
-                    return switch (query.mode()) {
-                        case EXECUTE -> factory.createOperator(root);
-                        case EXPLAIN_ANALYZE ->
-                            explainer.explainExecution(factory.createOperator(root), context.profile());
-                        default -> explainer.explainPlan(root);
-                    };
-                },
+                plans,
                 resources,
                 arbiter);
     }
@@ -248,7 +256,8 @@ public final class DistributedQueryEngine implements QueryEngine {
             ResolvedQuery resolved,
             QuerySession session,
             QueryDeadline deadline,
-            Function<PlanNode.Gather, List<ScanTarget>> selectTablets) {
+            Function<PlanNode.Gather, List<ScanTarget>> selectTablets,
+            boolean broadcastsGroups) {
         LogicalPlan plan = resolved.plan();
         StatementSnapshot statement = requireNonNullElseGet(session.statementSnapshot(), StatementSnapshot::new);
         var binder = new ExpressionBinder(
@@ -279,8 +288,8 @@ public final class DistributedQueryEngine implements QueryEngine {
         return featureLevel < FeatureLevel.LEVEL_2
                 ? ordered
                 : new TopGroupsPlanner(countNodes)
-                        .addTopGroups(
-                                new JoinDistributor(estimator, countNodes, countTablets).distributeJoins(ordered));
+                        .addTopGroups(new JoinDistributor(estimator, countNodes, countTablets, broadcastsGroups)
+                                .distributeJoins(ordered));
     }
 
     private static int countNodes(List<ScanTarget> targets) {

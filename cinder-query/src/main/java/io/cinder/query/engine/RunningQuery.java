@@ -12,8 +12,9 @@ import io.cinder.query.ResultColumn;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /// The result of a query, whose operators start at the first read. Until it has returned a row, it can start them
@@ -25,9 +26,13 @@ final class RunningQuery implements QueryResult {
     /// A restarted query has priority only over the queries of its node, not over scans or loads.
     private static final int MAX_RESTART_COUNT = 3;
 
+    interface Plan {
+        Operator createRoot(QueryResources execution, ExecutionContext context);
+    }
+
     private final List<ResultColumn> columns;
     private final long snapshotIndex;
-    private final BiFunction<QueryResources, ExecutionContext, Operator> createRoot;
+    private final Queue<Plan> plans;
     private final MemoryAccount encodingMemory;
     private final QueryResources resources;
     private final MemoryArbiter arbiter;
@@ -35,15 +40,16 @@ final class RunningQuery implements QueryResult {
     private @Nullable Operator root;
     private boolean isClosed;
 
+    /// @param plans each runs if the one before it lacks memory
     RunningQuery(
             List<ResultColumn> columns,
             long snapshotIndex,
-            BiFunction<QueryResources, ExecutionContext, Operator> createRoot,
+            List<Plan> plans,
             QueryResources resources,
             MemoryArbiter arbiter) {
         this.columns = columns;
         this.snapshotIndex = snapshotIndex;
-        this.createRoot = createRoot;
+        this.plans = new ArrayDeque<>(plans);
         this.encodingMemory = resources.getMemory().openChild();
         this.resources = resources;
         this.arbiter = arbiter;
@@ -94,13 +100,12 @@ final class RunningQuery implements QueryResult {
     private @Nullable ColumnBatch computeFirstBatch() {
         for (int restartCount = 0; ; restartCount++) {
             try {
-                return startExecution(restartCount > 0);
+                return runPlans(restartCount > 0);
             } catch (CinderException failure) {
                 if (failure.getCode() != ErrorCode.OVERLOADED || restartCount == MAX_RESTART_COUNT) {
                     throw failure;
                 }
-                execution.close();
-                execution = resources.openChild();
+                discardExecution();
                 // A waiting query has no buffers, so from now on each execution is charged for them.
                 resources.getMemory().addBytes(restartCount == 0 ? -QueryAdmission.BASE_QUERY_BYTES : 0);
                 awaitRestart(failure);
@@ -108,9 +113,29 @@ final class RunningQuery implements QueryResult {
         }
     }
 
+    private @Nullable ColumnBatch runPlans(boolean isRestart) {
+        for (; plans.size() > 1; plans.remove()) {
+            try {
+                return startExecution(isRestart);
+            } catch (CinderException failure) {
+                if (failure.getCode() != ErrorCode.OVERLOADED && failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                    throw failure;
+                }
+                discardExecution();
+            }
+        }
+        return startExecution(isRestart);
+    }
+
+    private void discardExecution() {
+        execution.close();
+        execution = resources.openChild();
+    }
+
     private @Nullable ColumnBatch startExecution(boolean isRestart) {
         execution.getMemory().addBytes(isRestart ? QueryAdmission.BASE_QUERY_BYTES : 0);
-        Operator operator = createRoot.apply(execution, new ExecutionContext(execution.getMemory(), this::checkActive));
+        Operator operator =
+                plans.element().createRoot(execution, new ExecutionContext(execution.getMemory(), this::checkActive));
         ColumnBatch batch = readRows(operator);
         root = operator;
         return batch;

@@ -6,14 +6,30 @@ import java.util.function.ToIntFunction;
 /// Moves the joins with small right inputs into the fragment of their left input, and then the steps above them.
 ///
 /// @param countNodes returns the number of nodes that run a fragment
+/// @param broadcastsGroups whether a [JoinedAggregate] may be computed completely, to be sent to the replicas
 
 public record JoinDistributor(
-        RowEstimator estimator, ToIntFunction<Gather> countNodes, ToIntFunction<Gather> countTablets) {
+        RowEstimator estimator,
+        ToIntFunction<Gather> countNodes,
+        ToIntFunction<Gather> countTablets,
+        boolean broadcastsGroups) {
     /// This many rows add little to the cost of any request.
     private static final long MIN_ROW_LIMIT = 1 << 10;
 
     /// More rows exceed the size of a request, even with one column.
     private static final long MAX_ROW_LIMIT = 1 << 20;
+
+    public static boolean hasBroadcastGroups(PlanNode root) {
+        return root.listSteps().stream()
+                .anyMatch(step -> step instanceof PlanNode.Join join
+                        && join.right() instanceof PlanNode.Broadcast broadcast
+                        && joinsGroups(join.withInputs(List.of(join.left(), broadcast.input()))));
+    }
+
+    private static boolean joinsGroups(PlanNode step) {
+        return step instanceof PlanNode.Join join
+                && JoinedAggregate.findAggregate(join).isPresent();
+    }
 
     public PlanNode distributeJoins(PlanNode root) {
         return distributeJoins(root, /* isReduced= */ false);
@@ -67,7 +83,9 @@ public record JoinDistributor(
     /// No replica knows which right rows have no match. The size of a filtered input is a guess, so execution decides.
     private boolean canBroadcast(PlanNode.Join join, long maxRowCount) {
         RowEstimator.Estimate size = estimator.estimateRows(join.right());
-        return !join.keepsRight() && (size.rowCount() <= maxRowCount || size.rowCount() < size.unfilteredRowCount());
+        return !join.keepsRight()
+                && (broadcastsGroups || !joinsGroups(join))
+                && (size.rowCount() <= maxRowCount || size.rowCount() < size.unfilteredRowCount());
     }
 
     private static PlanNode pushStep(PlanNode step, PlanNode input) {
