@@ -19,8 +19,11 @@ recorded only if the text can use them, and have their own limit.
 
 **Cost.** Up to 8 million more characters in the catalog.
 
-**Remains.** A view of 0.2.0 keeps the meaning that it has at finalization. It stays unprotected until it is replaced if its
-database is then in the recycle bin, its table is absent, or the earlier views have already recorded 6 million characters.
+**Views that finalization missed.** A view of 0.2.0 stayed unprotected if its database was then in the recycle bin, its table was
+absent, or the earlier views had recorded 6 million characters. `ALTER` of columns and `SWAP` now record the earlier columns for
+such views, and are refused if those exceed the limit. Test: `recordsColumnsOfTableThatWasAbsentAtTheUpgradeBeforeTheyChange`.
+
+**Remains.** A view of 0.2.0 keeps the meaning that it has at finalization, or when it is next usable: that release stored no other.
 
 **Later find.** An independent test of this fix, run by a model, hid a column list behind an alias with `$` or a non-ASCII
 character, and the view could not be read. Such a text now records all columns.

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.ViewDefinition;
+import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateView;
 import io.cinder.protocol.ddl.DropDatabase;
 import io.cinder.protocol.ddl.DropView;
+import io.cinder.protocol.ddl.RenameTable;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.FinalizeUpgrade;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.ViewDescriptor;
 import java.util.List;
 import java.util.stream.Stream;
@@ -99,6 +103,31 @@ class ViewCommandsTest {
                         .getFirst()
                         .columnNames())
                 .hasSize(recordsAll ? columnCount : 0);
+    }
+
+    @Test
+    void recordsColumnsOfTableThatWasAbsentAtTheUpgradeBeforeTheyChange() {
+        var upgraded = new CoordinatorFixture(3, CoordinatorFixture.CONFIG, FeatureLevel.LEVEL_2);
+        upgraded.serveMemberList(upgraded.group.getAddresses());
+        upgraded.call(createView(upgraded, "earlier", "SELECT * FROM sales, stores"));
+        upgraded.call(new FinalizeUpgrade(FeatureLevel.LEVEL_3));
+        TableDescriptor table = upgraded.createTable("sales", 1);
+        upgraded.createTable("stores", 1);
+        upgraded.createTable("other", 1);
+
+        for (String name : List.of("first_added", "second_added")) {
+            var addition = new AlterColumns.Add(new Column(0, name, DataType.STRING, true), null);
+            upgraded.call(new AlterColumns(upgraded.createRequestId(), table.id(), List.of(addition)));
+        }
+        upgraded.call(new RenameTable(upgraded.createRequestId(), "retail", "other", "stores", /* swaps= */ true));
+        upgraded.group.electReloadedLeader();
+
+        List<String> columnNames =
+                table.getSchema().columns().stream().map(Column::name).toList();
+        assertThat(upgraded.readCatalog().views().getFirst().definition().sources())
+                .containsExactly(
+                        new ViewDefinition.Source("retail", "sales", columnNames),
+                        new ViewDefinition.Source("retail", "stores", columnNames));
     }
 
     private void replaceDatabase(boolean force) {

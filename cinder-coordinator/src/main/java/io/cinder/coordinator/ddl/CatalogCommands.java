@@ -169,11 +169,14 @@ public final class CatalogCommands {
                         "Cannot swap table '%s', because the table with that name expires"
                                 .formatted(command.tableName()));
             }
-            catalog.setTableNames(ImmutableMap.of(
+            Map<TableState, String> names = ImmutableMap.of(
                     table,
                     other.getDescriptor().getName(),
                     other,
-                    table.getDescriptor().getName()));
+                    table.getDescriptor().getName());
+            new ViewCommands(catalog)
+                    .runColumnChange(
+                            List.of(table.getDescriptor(), other.getDescriptor()), () -> catalog.setTableNames(names));
             return;
         }
         if (!command.newName().equalsIgnoreCase(command.tableName())) {

@@ -19,6 +19,7 @@ import io.cinder.protocol.ddl.SetBucketCount;
 import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -101,7 +102,8 @@ public final class SchemaChanges {
                 }
             };
         }
-        replaceSchema(table, new TableDefinition(current.name(), schema, current.replicaCount(), properties));
+        var altered = new TableDefinition(current.name(), schema, current.replicaCount(), properties);
+        new ViewCommands(catalog).runColumnChange(List.of(table.getDescriptor()), () -> replaceSchema(table, altered));
     }
 
     private void replaceSchema(TableState table, TableDefinition definition) {

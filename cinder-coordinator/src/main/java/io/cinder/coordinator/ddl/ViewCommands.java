@@ -9,7 +9,11 @@ import io.cinder.protocol.ddl.CreateView;
 import io.cinder.protocol.ddl.DropView;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.ViewDescriptor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 
@@ -45,6 +49,42 @@ public record ViewCommands(CatalogState catalog) {
                 catalog.getViews().removeView(view);
                 catalog.getViews().addView(recorded);
             }
+        }
+    }
+
+    /// Runs `change`, which gives the names of `tables` other columns. The views that [#recordMissingSources] could not
+    /// protect get the columns from before it.
+    void runColumnChange(List<TableDescriptor> tables, Runnable change) {
+        Catalog current = catalog.getCatalog();
+        Map<ViewDescriptor, ViewDescriptor> replacements = new LinkedHashMap<>();
+        if (current.featureLevel() >= FeatureLevel.LEVEL_3) {
+            var sources = new ViewSources(current, tables, List.of());
+            long totalLength = catalog.getViews().listViews().stream()
+                    .mapToLong(ViewCommands::measureSources)
+                    .sum();
+            for (ViewDescriptor view : current.views()) {
+                var recorded = new ViewDescriptor(view.databaseId(), sources.addMissingSources(view.definition()));
+                long addedLength = measureSources(recorded) - measureSources(view);
+                if (addedLength == 0) {
+                    continue;
+                }
+                totalLength += addedLength;
+                if (totalLength > MAX_SOURCES_LENGTH) {
+                    throw new CinderException(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "View '%s' could change its meaning, because recording its columns would exceed maxTotalLength=%d; drop views that use *"
+                                    .formatted(view.definition().name(), MAX_SOURCES_LENGTH));
+                }
+                replacements.put(view, recorded);
+            }
+        }
+        change.run();
+        replacements.forEach((view, recorded) -> {
+            catalog.getViews().removeView(view);
+            catalog.getViews().addView(recorded);
+        });
+        if (!replacements.isEmpty()) {
+            catalog.advanceVersion();
         }
     }
 

@@ -48,20 +48,32 @@ final class ViewSources {
             .build();
 
     ViewSources(Catalog catalog) {
+        this(catalog, catalog.tables(), catalog.views());
+    }
+
+    /// Finds only `tables` and `views`.
+    ViewSources(Catalog catalog, List<TableDescriptor> tables, List<ViewDescriptor> views) {
         Map<DatabaseId, String> databaseNames = catalog.databases().stream()
                 .collect(Collectors.toMap(DatabaseDescriptor::id, DatabaseDescriptor::name));
-        for (TableDescriptor table : catalog.tables()) {
+        for (TableDescriptor table : tables) {
             addSource(
                     requireNonNull(databaseNames.get(table.databaseId())),
                     table.getName(),
                     table.getSchema().columns().stream().map(Column::name));
         }
-        for (ViewDescriptor view : catalog.views()) {
+        for (ViewDescriptor view : views) {
             addSource(
                     requireNonNull(databaseNames.get(view.databaseId())),
                     view.definition().name(),
                     view.definition().columns().stream().map(ViewColumn::name));
         }
+    }
+
+    ViewDefinition addMissingSources(ViewDefinition view) {
+        Stream<Source> missing = recordSources(view).sources().stream()
+                .filter(source ->
+                        view.findSource(source.databaseName(), source.name()).isEmpty());
+        return view.withSources(Stream.concat(view.sources().stream(), missing).toList());
     }
 
     ViewDefinition recordSources(ViewDefinition view) {
