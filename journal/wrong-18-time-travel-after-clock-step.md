@@ -20,8 +20,13 @@ existing histories would stay wrong.
 sides of a backward step were then trusted, and the bisection returned a wrong snapshot. The history now records each such
 step, and a time that the clock showed twice is refused.
 
-**Remaining.** A clock that is ahead by less than the coordinators' downtime within the history cannot be told from that
-downtime, so its changes count from the times that it showed. `COMMIT_TIME` in listings and reverts is still the leader's wall time.
+**Times before the step.** A clock that was ahead by less than a later outage was trusted too, so a time during its error omitted
+loads. A step is now recorded whenever wall time advances less than log time, also across an idle period. A time is refused if its
+snapshot depends on which side of such a step was right.
+
+**Remaining.** A clock that is ahead by less than an outage, and is corrected during that outage or before the next change, leaves
+no step. Its stamps equal those of correct clocks with a part of the outage earlier, so no rule over them can help, and its changes
+count from the times that it showed. `COMMIT_TIME` in listings and reverts is still the leader's wall time.
 
 **Test.** `TimeTravelClockTest`.
 

@@ -88,6 +88,25 @@ class TimeTravelClockTest {
         assertThat(readVersion(getTrueTime(), getTrueTime())).isEqualTo(127);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "30"})
+    void omitsNoLoadOfClockThatWasAheadByLessThanALaterOutage(int idleSeconds) {
+        commitLoads(2);
+        cluster.group.getLeader().process().jumpWallClock(Duration.ofSeconds(20));
+        commitLoads(3);
+        cluster.group.getLeader().process().jumpWallClock(Duration.ofSeconds(-20));
+        cluster.advanceSeconds(idleSeconds);
+        commitLoads(1);
+        cluster.group.getLeader().stateMachine().onLeadershipChange(false);
+        cluster.advanceSeconds(20);
+        cluster.group.electReloadedLeader();
+        commitLoads(1);
+
+        assertThatThrownBy(() -> readVersion(times.get(3), getTrueTime())).hasMessageContaining("FOR VERSION AS OF");
+        assertThat(readVersion(times.get(1), getTrueTime())).isEqualTo(2);
+        assertThat(readVersion(getTrueTime(), getTrueTime())).isEqualTo(7);
+    }
+
     private void commitLoads(int loadCount) {
         for (int index = 0; index < loadCount; index++) {
             cluster.advanceSeconds(1);

@@ -99,8 +99,8 @@ public record EarlierSnapshotReader(
         if (history.listClockSteps().stream()
                 .anyMatch(step -> times.isTrusted(step.before())
                         && times.isTrusted(step.after())
-                        && isInTime.test(step.after().epochMillis())
-                        && !isInTime.test(step.before().epochMillis()))) {
+                        && !isInTime.test(step.before().epochMillis())
+                        && (isInTime.test(step.after().epochMillis()) || mayHideChange(step, isInTime)))) {
             throw createClockError(point, history.getOldestChange().stamp().logIndex(), currentIndex);
         }
         Predicate<EntryStamp> mayBeIncluded =
@@ -121,6 +121,20 @@ public record EarlierSnapshotReader(
                         point,
                         lastCertain.orElseGet(history::getOldestChange).stamp().logIndex(),
                         lastPossible.stamp().logIndex()));
+    }
+
+    /// Returns whether a change before `step` is stamped after the time, but precedes it if the step was a correction.
+    private boolean mayHideChange(VersionHistory.ClockStep step, LongPredicate isInTime) {
+        EntryStamp after = step.after();
+        // A leader has no downtime, so one whose clock has advanced again has undone the step.
+        boolean isUndone = history.findLastChange(stamp -> stamp.leaderStartIndex() <= after.leaderStartIndex())
+                .filter(last -> StampTimes.isAheadOf(last.stamp(), after))
+                .isPresent();
+        return !isUndone
+                && history.findLastChange(stamp -> stamp.logIndex() < after.logIndex()
+                                && isInTime.test(StampTimes.getLatestMillisBy(stamp, after)))
+                        .filter(last -> !isInTime.test(last.stamp().epochMillis()))
+                        .isPresent();
     }
 
     private static CinderException createClockError(SnapshotPoint.AtTime point, long minIndex, long maxIndex) {

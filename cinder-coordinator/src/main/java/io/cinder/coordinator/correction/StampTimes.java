@@ -34,6 +34,15 @@ record StampTimes(long minOffsetMillis, long maxTrustedOffsetMillis, long maxOff
         return new StampTimes(UNKNOWN_OFFSET_MILLIS, all.getMin(), all.getMax());
     }
 
+    static boolean isAheadOf(EntryStamp stamp, EntryStamp other) {
+        return getOffsetMillis(stamp) > getOffsetMillis(other) + MAX_CLOCK_SKEW_MILLIS;
+    }
+
+    /// Returns the latest time of `stamp` if the clock of `later` was correct.
+    static long getLatestMillisBy(EntryStamp stamp, EntryStamp later) {
+        return isAheadOf(stamp, later) ? stamp.logTimeMillis() + getOffsetMillis(later) : stamp.epochMillis();
+    }
+
     long getEarliestMillis(EntryStamp stamp) {
         return isTrusted(stamp) ? stamp.epochMillis() : stamp.logTimeMillis() + minOffsetMillis;
     }

@@ -45,7 +45,7 @@ public final class VersionHistory {
     /// @param checkpoint those versions, or none
     private record PartitionChange(int[] bucketIndexes, long versionSum, long[] checkpoint) {}
 
-    /// Two consecutive changes whose wall times descend.
+    /// Two consecutive changes between which the wall time has advanced less than log time.
     record ClockStep(long sequenceNumber, EntryStamp before, EntryStamp after) {}
 
     @TypeId(266)
@@ -61,7 +61,7 @@ public final class VersionHistory {
     /// The snapshot after it is the oldest that can be read.
     private @Nullable Change lastExpiredChange;
 
-    private long lastEpochMillis;
+    private @Nullable EntryStamp lastStamp;
 
     public VersionHistory(StateStore store, HandlerRegistry handlers, CatalogState catalog, TabletDirectory tablets) {
         this.store = store;
@@ -71,9 +71,7 @@ public final class VersionHistory {
         lastSequenceNumber = store.openCounter("versionChange");
         storedLastExpiredChange = store.openMap(RecordType.LAST_EXPIRED_CHANGE, Change.class);
         lastExpiredChange = storedLastExpiredChange.findValue(0).orElse(null);
-        lastEpochMillis = findLastChange(_ -> true)
-                .map(change -> change.stamp().epochMillis())
-                .orElse(0L);
+        lastStamp = findLastChange(_ -> true).map(Change::stamp).orElse(null);
         handlers.addInternalCommand(ExpireVersions.class, this::expireChanges);
         catalog.addChangeListener(() -> addChange(List.of()));
         tablets.addDropListener(_ -> addChange(List.of()));
@@ -92,16 +90,16 @@ public final class VersionHistory {
         });
         EntryStamp entry = store.getStamp();
         if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3
-                && entry.epochMillis() < lastEpochMillis - StampTimes.MAX_CLOCK_SKEW_MILLIS) {
-            Change previous = changes.findValue(sequenceNumber - 1).orElseGet(this::getOldestChange);
-            clockSteps.putValue(sequenceNumber, new ClockStep(sequenceNumber, previous.stamp(), entry));
+                && lastStamp != null
+                && StampTimes.isAheadOf(lastStamp, entry)) {
+            clockSteps.putValue(sequenceNumber, new ClockStep(sequenceNumber, lastStamp, entry));
         }
         // At level 2, one clock that was ahead replaces the times of all later changes.
-        lastEpochMillis = store.getFeatureLevel() >= FeatureLevel.LEVEL_3
+        long epochMillis = lastStamp == null || store.getFeatureLevel() >= FeatureLevel.LEVEL_3
                 ? entry.epochMillis()
-                : Math.max(lastEpochMillis, entry.epochMillis());
-        var stamp = new EntryStamp(entry.logIndex(), lastEpochMillis, entry.logTimeMillis(), entry.leaderStartIndex());
-        changes.putValue(sequenceNumber, new Change(sequenceNumber, stamp, partitionIds));
+                : Math.max(lastStamp.epochMillis(), entry.epochMillis());
+        lastStamp = new EntryStamp(entry.logIndex(), epochMillis, entry.logTimeMillis(), entry.leaderStartIndex());
+        changes.putValue(sequenceNumber, new Change(sequenceNumber, lastStamp, partitionIds));
     }
 
     /// Returns a command that deletes some of the changes up to `maxLogTimeMillis`.
