@@ -23,3 +23,8 @@ of doubles can differ in the last digit from that of 0.2.0.
 **Large outer tables.** If the outer input was estimated above 100,000 rows, the subquery was grouped completely, to be sent to
 the replicas, which failed even if the conditions kept three outer rows. After such a refusal, the query now runs again without
 that broadcast, so that `JoinKeyFilter` applies. That costs the time of the first attempt.
+
+**Remains.** If the outer rows have a plan of over 64 operators, a subquery that is correlated other than by equality also runs
+for the rows that an earlier subquery removes, and can raise their errors or time out. Without that limit in `OuterRows`, each
+such filter doubles the plan: the attempt made `plansManyFiltersWithCorrelatedSubqueries` exceed the node limit. A fix needs plans
+that share an input without repeating it, and without holding all its rows.

@@ -54,6 +54,7 @@ class QueryPlanningTest {
             SELECT store, (SELECT MAX(name) FROM stores WHERE store IN (SELECT store FROM refunds r WHERE r.store = s.store)) FROM sales s GROUP BY store -> 1|NULL 2|south
             SELECT store, (SELECT COUNT(*) FROM refunds r WHERE r.store >= s.store) FROM sales s GROUP BY ROLLUP (store) -> 1|2 2|2 NULL|0
             SELECT (SELECT SUM(s.amount)) FROM sales s -> 350
+            SELECT (SELECT 4 WHERE o.k = 1 UNION SELECT MIN((SELECT i.k)) FROM (SELECT 2 k) i WHERE i.k = o.k ORDER BY 1 LIMIT 1) FROM (SELECT 1 k) o -> NULL
             SELECT store FROM sales s GROUP BY store HAVING EXISTS (SELECT 1 FROM refunds WHERE refund * 10 > SUM(s.amount)) -> 2
             """)
     void readsGroupsOfOuterQuery(String sql, String expectedRows) {
