@@ -1,5 +1,6 @@
 package io.cinder.query.engine;
 
+import com.google.common.collect.Sets;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.query.memory.QueryMemoryPool;
@@ -32,6 +33,7 @@ final class MemoryArbiter {
     private final Map<QueryResources, Duration> evictionTimes = new ConcurrentHashMap<>();
     private final Queue<QueryResources> restartQueue = new ConcurrentLinkedQueue<>();
     private volatile @Nullable QueryResources restartedQuery;
+    private volatile boolean hasRefusalSinceRestart;
 
     MemoryArbiter(QueryMemoryPool pool) {
         this.pool = pool;
@@ -76,6 +78,7 @@ final class MemoryArbiter {
             restartedQuery = null;
         } else {
             restartQueue.add(query);
+            hasRefusalSinceRestart = true;
         }
         query.getDeadline().waitUntil(() -> query.equals(restartQueue.peek()));
         // Later queries do not count, because they could make it wait forever.
@@ -86,7 +89,15 @@ final class MemoryArbiter {
             competitors.removeIf(this::ignoresEviction);
             return !areLarge(competitors);
         });
+        hasRefusalSinceRestart = false;
         restartedQuery = query;
+    }
+
+    /// Returns false if `query` was refused after a restart although no other query competed with it.
+    boolean canRestartHelp(QueryResources query) {
+        return !query.equals(restartedQuery)
+                || hasRefusalSinceRestart
+                || areLarge(List.copyOf(Sets.difference(Set.copyOf(queries), Set.copyOf(restartQueue))));
     }
 
     /// Has no effect unless `query` has called [#awaitRestart].

@@ -102,7 +102,9 @@ final class RunningQuery implements QueryResult {
             try {
                 return runPlans(restartCount > 0);
             } catch (CinderException failure) {
-                if (failure.getCode() != ErrorCode.OVERLOADED || restartCount == MAX_RESTART_COUNT) {
+                if (failure.getCode() != ErrorCode.OVERLOADED
+                        || restartCount == MAX_RESTART_COUNT
+                        || !arbiter.canRestartHelp(resources)) {
                     throw failure;
                 }
                 discardExecution();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalProcess;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -50,7 +51,8 @@ class UnreadResultsTest {
                             .isTrue();
                 }
                 for (int index = 0; index < RESULT_COUNT; index++) {
-                    var socket = new Socket("127.0.0.1", node.getHttpUrl().getPort());
+                    var socket = new Socket(
+                            InetAddress.getLoopbackAddress(), node.getHttpUrl().getPort());
                     connections.add(socket);
                     socket.getOutputStream()
                             .write(formatRequest(database, password).getBytes(UTF_8));
