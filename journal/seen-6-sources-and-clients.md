@@ -12,7 +12,7 @@ Independent tests, run by models, had no time for these.
 | The UTC offset of a binary parameter is ignored | Compared `BinaryValues` with MySQL's client source | Fixed before |
 | The Java client never excludes a node that answers 503 | Read `NodeSelector` | True, but each retry goes to the next node, with the same label |
 | Brokers without topic IDs (before Kafka 2.8) | Read `TopicAdmin` and `PositionCheck` | The ID is constant, so a recreated topic is detected only as a truncation is. An upgrade that assigns IDs pauses the job. Not run |
-| An S3 key with a control character fails its listing | Read `S3FileSource` | It still requests no URL encoding. The load fails, and loses nothing. Unchanged, because no store was at hand to check the decoding |
+| An S3 key with a control character fails its listing | Ran against a mock | A bug. Listings now request URL encoding. Test: `S3FileSourceTest.listsKeyWithCharacterThatXmlCannotRepresent` |
 | `SHOW ROUTINE LOAD` starts two threads for each job | Read `RoutineLoadListing` | True: up to 100 jobs for each running statement. Not run under load |
 
 Not examined: Kafka with TLS and authorizers, unclean elections, the Flink connectors behind a lossy proxy, NFS, and the S3 client's

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,7 +48,10 @@ class S3FileSourceTest {
                 }
                 if (exchange.getRequestURI().getQuery() != null) {
                     exchange.sendResponseHeaders(200, 0);
-                    exchange.getResponseBody().write(listingPages.remove().getBytes(UTF_8));
+                    String page = listingPages.remove();
+                    boolean isEncoded = exchange.getRequestURI().getQuery().contains("encoding-type=url");
+                    exchange.getResponseBody()
+                            .write((isEncoded ? page : URLDecoder.decode(page, UTF_8)).getBytes(UTF_8));
                     return;
                 }
                 boolean isRefused =
@@ -101,6 +105,16 @@ class S3FileSourceTest {
         assertThatThrownBy(() -> source.listFiles("s3://exports/*.csv", 10))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("incomplete");
+    }
+
+    @Test
+    void listsKeyWithCharacterThatXmlCannotRepresent() throws IOException {
+        listingPages.add("""
+                <ListBucketResult><IsTruncated>false</IsTruncated><EncodingType>url</EncodingType>
+                <Contents><Key>a%01+%2B%2541.csv</Key><Size>4</Size><ETag>current</ETag></Contents></ListBucketResult>""");
+
+        assertThat(source.listFiles("s3://exports/*.csv", 10))
+                .containsExactly(new SourceFile("s3://exports/a\u0001 +%41.csv", 4, "current"));
     }
 
     @Test
