@@ -8,11 +8,14 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PushbackInputStream;
+import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.UnmappableCharacterException;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.ReaderInputStream;
@@ -34,9 +37,27 @@ final class Transcoder {
             checkUnmarkedText(sample, options);
         }
         return ReaderInputStream.builder()
-                .setReader(new InputStreamReader(input, options.encoding().newDecoder()))
+                .setReader(openReader(input, options.encoding()))
                 .setCharsetEncoder(UTF_8.newEncoder())
                 .get();
+    }
+
+    /// The JDK's decoders of ISO-2022-KR and ISCII replace some invalid input instead of reporting it.
+    private static Reader openReader(InputStream input, Charset encoding) {
+        boolean hasReplacementCharacter =
+                encoding.canEncode() && encoding.newEncoder().canEncode('\uFFFD');
+        return new FilterReader(new InputStreamReader(input, encoding.newDecoder())) {
+            @Override
+            public int read(char[] buffer, int offset, int length) throws IOException {
+                int count = super.read(buffer, offset, length);
+                for (int index = 0; index < count && !hasReplacementCharacter; index++) {
+                    if (buffer[offset + index] == '\uFFFD') {
+                        throw new UnmappableCharacterException(1);
+                    }
+                }
+                return count;
+            }
+        };
     }
 
     /// Returns whether `sample` has a byte order mark, and fails if `encoding` would read that as text.

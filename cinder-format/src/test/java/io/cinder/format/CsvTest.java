@@ -228,6 +228,12 @@ class CsvTest {
     }
 
     @Test
+    void refusesARowInPlaceOfTheLineOfTypes() {
+        assertThatThrownBy(() -> readRows("c0,c1\n1,a\n2,b", "format=csv_with_names_and_types"))
+                .hasMessageContaining("values instead of types");
+    }
+
+    @Test
     void fillsAbsentColumnsWithDefaults() {
         List<Column> columns = List.of(
                 new Column(0, "id", DataType.INT, false),

@@ -44,6 +44,7 @@ class JsonKeySpellingTest {
             quantity, qty, 1
             total_amount, totalAmt, 1
             msg, message, 1
+            이름, \u110B\u1175\u1105\u1173\u11B7, 1
             src_address, source_address, 1
             user_role, url, 0
             country, cnt, 0

@@ -16,6 +16,7 @@ import io.cinder.core.schema.DataType;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -158,6 +159,20 @@ class TextEncodingTest {
         assertThat(IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow))
                 .containsExactly(ROW, ROW);
         assertThat(result.rejectedRows()).extracting(RejectedRow::line).containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ISO-2022-KR,612c1b2429430e2d210f", "x-ISCII91,612c61ef6263"})
+    void refusesBytesThatADecoderReplaces(String encoding, String hexInput) {
+        assertThatThrownBy(() -> readRows(HexFormat.of().parseHex(hexInput), "encoding=" + encoding))
+                .hasMessageContaining("not valid in encoding=" + encoding);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ISO-2022-KR,이름", "x-ISCII91,नाम", "UTF-16,b\uFFFD", "GB18030,b\uFFFD"})
+    void keepsEveryCharacterOfTheEncoding(Charset encoding, String value) {
+        assertThat(readRows(("a," + value + "\n").getBytes(encoding), "encoding=" + encoding))
+                .containsExactly(List.of("a", value));
     }
 
     private static List<List<Object>> readRows(byte[] input, String... options) {

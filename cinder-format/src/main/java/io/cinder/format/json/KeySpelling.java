@@ -2,6 +2,7 @@ package io.cinder.format.json;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -21,7 +22,8 @@ public record KeySpelling(String text, List<String> words) {
     /// So do `date` and `data`.
     private static final int MIN_LENGTH_FOR_SUBSTITUTION = 5;
 
-    public static KeySpelling of(String key) {
+    public static KeySpelling of(String writtenKey) {
+        String key = Normalizer.normalize(writtenKey, Normalizer.Form.NFC);
         var text = new StringBuilder(key.length());
         key.codePoints()
                 .filter(Character::isLetterOrDigit)
