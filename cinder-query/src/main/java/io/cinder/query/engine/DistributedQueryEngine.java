@@ -158,7 +158,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
         var cpuMeter = new CpuMeter(lastQueryId.incrementAndGet(), environment.scheduler()::getNanoTime);
         var deadline = new QueryDeadline(environment.scheduler(), session, cpuMeter, carriers);
-        var resources = new QueryResources(deadline, memoryPool.openAccount("a query"));
+        var resources = new QueryResources(deadline, memoryPool.openAccount("a query", cpuMeter.getQueryId()));
         admission.acquirePermit(resources);
         resources.addCleanupAction(() -> admission.releasePermit(resources));
         resources.addCleanupAction(() ->

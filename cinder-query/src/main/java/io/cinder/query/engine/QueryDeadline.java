@@ -6,6 +6,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.query.CpuMeter;
 import io.cinder.query.QuerySession;
+import io.cinder.query.memory.QueryMemoryPool;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -58,6 +59,8 @@ final class QueryDeadline {
     <T extends @Nullable Object> T runStep(Supplier<T> step) {
         try {
             return cpuMeter.measureWork(step);
+        } catch (CinderException failure) {
+            throw QueryMemoryPool.toFinalError(failure);
         } finally {
             releasePermit();
         }

@@ -20,6 +20,7 @@ public final class MemoryAccount implements AutoCloseable {
 
     private final QueryMemoryPool pool;
     private final MemoryReservation reservation;
+    private final long queryId;
     private final @Nullable MemoryAccount parent;
 
     /// Includes the children.
@@ -27,7 +28,8 @@ public final class MemoryAccount implements AutoCloseable {
 
     private boolean isClosed;
 
-    MemoryAccount(QueryMemoryPool pool, MemoryReservation reservation, @Nullable MemoryAccount parent) {
+    MemoryAccount(QueryMemoryPool pool, MemoryReservation reservation, long queryId, @Nullable MemoryAccount parent) {
+        this.queryId = queryId;
         this.pool = pool;
         this.reservation = reservation;
         this.parent = parent;
@@ -45,7 +47,7 @@ public final class MemoryAccount implements AutoCloseable {
 
     /// Returns an account that closes with this one at the latest.
     public MemoryAccount openChild() {
-        return new MemoryAccount(pool, reservation, this);
+        return new MemoryAccount(pool, reservation, queryId, this);
     }
 
     public long getMaxQueryBytes() {
@@ -145,7 +147,7 @@ public final class MemoryAccount implements AutoCloseable {
             return;
         }
         if (parent == null) {
-            pool.changeUsage(reservation, deltaBytes);
+            pool.changeUsage(reservation, queryId, deltaBytes);
         } else {
             parent.changeUsage(deltaBytes);
         }

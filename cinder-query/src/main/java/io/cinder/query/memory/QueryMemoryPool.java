@@ -1,5 +1,6 @@
 package io.cinder.query.memory;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
@@ -9,8 +10,11 @@ import io.cinder.core.memory.MemoryReservation;
 ///
 /// It refuses rather than waits, because queries that hold memory while they wait for more would deadlock.
 public final class QueryMemoryPool {
+    /// Starts the refusal of a query whose own parts fill a node. Other nodes recognize it, so it must not change.
+    private static final String OVERSIZED_PREFIX = "The query and its scans on one node need more than ";
 
     private final MemoryPool pool;
+    private final AtomicLongMap<Long> bytesByQueryId = AtomicLongMap.create();
     private final long maxQueryBytes;
 
     /// A query must leave as much free as it holds, up to this part of the guarantee. So neither larger queries nor
@@ -23,9 +27,25 @@ public final class QueryMemoryPool {
         reservedBytes = Math.clamp(pool.getLimitBytes() - maxQueryBytes, 0, pool.getGuaranteedBytes() / 2);
     }
 
-    /// Returns the account of a new query or scan.
+    /// Returns an account that belongs to no query.
     public MemoryAccount openAccount(String owner) {
-        return new MemoryAccount(this, pool.openReservation(owner), null);
+        return openAccount(owner, 0);
+    }
+
+    /// Returns the account of a new query or scan.
+    ///
+    /// @param queryId 0 if it is unknown
+    public MemoryAccount openAccount(String owner, long queryId) {
+        return new MemoryAccount(this, pool.openReservation(owner), queryId, null);
+    }
+
+    /// Returns the error for the client of a query that has ended with `failure`. A scan that its own query leaves no
+    /// memory may still fit another replica, but a retry of the whole query would end alike.
+    public static CinderException toFinalError(CinderException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return failure.getCode() == ErrorCode.OVERLOADED && message.startsWith(OVERSIZED_PREFIX)
+                ? new CinderException(ErrorCode.LIMIT_EXCEEDED, message, failure)
+                : failure;
     }
 
     public long getUsedBytes() {
@@ -46,7 +66,7 @@ public final class QueryMemoryPool {
     }
 
     /// Changes the reservation of a query, or throws and changes nothing.
-    synchronized void changeUsage(MemoryReservation reservation, long deltaBytes) {
+    synchronized void changeUsage(MemoryReservation reservation, long queryId, long deltaBytes) {
         long neededBytes = reservation.getSizeBytes() + deltaBytes;
         if (neededBytes > maxQueryBytes) {
             throw new CinderException(
@@ -58,10 +78,19 @@ public final class QueryMemoryPool {
                 deltaBytes > 0 && deltaBytes > pool.getAvailableBytes() - Math.min(neededBytes, reservedBytes);
 
         if (needsReserve || !reservation.tryAddBytes(deltaBytes)) {
+            long maxNodeBytes = pool.getLimitBytes() - Math.min(neededBytes, reservedBytes);
+            if (queryId != 0 && bytesByQueryId.get(queryId) + deltaBytes > maxNodeBytes) {
+                throw new CinderException(
+                        ErrorCode.OVERLOADED,
+                        "%smaxTotalMemoryBytes=%d; add a filter, or select fewer columns"
+                                .formatted(OVERSIZED_PREFIX, maxNodeBytes));
+            }
             throw new CinderException(
                     ErrorCode.OVERLOADED,
                     "The query needs %d bytes, but other queries on the node hold %d of the maxTotalMemoryBytes=%d that other work leaves them"
                             .formatted(neededBytes, getUsedBytes() - reservation.getSizeBytes(), getCapacityBytes()));
         }
+        bytesByQueryId.addAndGet(queryId, deltaBytes);
+        bytesByQueryId.removeIfZero(queryId);
     }
 }

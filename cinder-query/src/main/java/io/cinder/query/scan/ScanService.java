@@ -97,7 +97,8 @@ public final class ScanService {
                     ErrorCode.OVERLOADED,
                     "The node already runs maxScanCount=%d scans".formatted(config.maxScanCount())));
         }
-        var execution = new ScanExecution(environment, workers, request, memoryPool.openAccount("a scan"));
+        var execution =
+                new ScanExecution(environment, workers, request, memoryPool.openAccount("a scan", request.queryId()));
         startLease(
                 request.scanId(),
                 execution,
