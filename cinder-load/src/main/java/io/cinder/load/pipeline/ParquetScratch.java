@@ -10,6 +10,7 @@ import io.cinder.core.runtime.Disk;
 import io.cinder.format.parquet.ScratchSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /// The [ScratchSpace] of one Parquet input, in the memory of loads and the data directory. It blocks, and one thread
@@ -26,12 +27,22 @@ public final class ParquetScratch implements ScratchSpace, AutoCloseable {
     private final long coveredBytes;
     private final Disk disk;
     private final String path;
+    private final Semaphore overdraftPermit;
     private long sizeBytes;
+    private long overdraftBytes;
     private @Nullable SpoolFile file;
 
     /// @param coveredBytes the memory that the owner has charged already
     /// @param path a name that no other file of `disk` has
     public ParquetScratch(MemoryPool pool, long coveredBytes, Disk disk, String path) {
+        this(pool, coveredBytes, disk, path, new Semaphore(0));
+    }
+
+    /// For a push, whose own input and segments can fill the pool, as they would in each retry.
+    ///
+    /// @param overdraftPermit lets one reader of the node at a time overdraw the pool, by a tenth of the heap
+    ParquetScratch(MemoryPool pool, long coveredBytes, Disk disk, String path, Semaphore overdraftPermit) {
+        this.overdraftPermit = overdraftPermit;
         this.pool = pool;
         this.reservation = pool.openReservation("the pages of a Parquet file");
         this.coveredBytes = coveredBytes;
@@ -49,7 +60,7 @@ public final class ParquetScratch implements ScratchSpace, AutoCloseable {
                             .formatted(deltaBytes, pool.getGuaranteedBytes()));
         }
         if (deltaBytes != 0) {
-            reservation.setSizeBytes(Math.max(0, sizeBytes + deltaBytes - coveredBytes));
+            changeReservation(Math.max(0, sizeBytes + deltaBytes - coveredBytes) - reservation.getSizeBytes());
             sizeBytes += deltaBytes;
         }
     }
@@ -114,7 +125,32 @@ public final class ParquetScratch implements ScratchSpace, AutoCloseable {
     @Override
     public void close() {
         reservation.close();
+        repayOverdraft(overdraftBytes);
         releaseSpace(0);
+    }
+
+    private void changeReservation(long deltaBytes) {
+        if (reservation.tryAddBytes(deltaBytes)) {
+            repayOverdraft(-deltaBytes);
+            return;
+        }
+        long missingBytes = Math.max(1, deltaBytes - pool.getAvailableBytes());
+        if (overdraftBytes + missingBytes <= pool.getGuaranteedBytes() / 2
+                && (overdraftBytes > 0 || overdraftPermit.tryAcquire())) {
+            reservation.forceAddBytes(deltaBytes);
+            overdraftBytes += missingBytes;
+        } else {
+            reservation.addBytes(deltaBytes);
+        }
+    }
+
+    private void repayOverdraft(long releasedBytes) {
+        if (overdraftBytes > 0 && releasedBytes > 0) {
+            overdraftBytes = Math.max(0, overdraftBytes - releasedBytes);
+            if (overdraftBytes == 0) {
+                overdraftPermit.release();
+            }
+        }
     }
 
     private static CinderException createDiskError(IOException failure) {

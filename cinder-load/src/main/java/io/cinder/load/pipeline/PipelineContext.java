@@ -7,6 +7,7 @@ import io.cinder.core.runtime.Workers;
 import io.cinder.load.admission.LoadAdmission;
 import io.cinder.load.admission.LoadMemory;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /// What the pipelines of one node share.
@@ -18,6 +19,7 @@ record PipelineContext(
         PipelineConfig config,
         LoadAdmission admission,
         MemoryPool pool,
+        Semaphore pageOverdraftPermit,
         LoadMemory memory,
         EncoderCache encoders,
         TaskQueue tasks) {
@@ -26,6 +28,7 @@ record PipelineContext(
     }
 
     ParquetScratch createParquetScratch() {
-        return new ParquetScratch(pool, /* coveredBytes= */ 0, disk, "spool-" + spoolFileCount.incrementAndGet());
+        return new ParquetScratch(
+                pool, /* coveredBytes= */ 0, disk, "spool-" + spoolFileCount.incrementAndGet(), pageOverdraftPermit);
     }
 }

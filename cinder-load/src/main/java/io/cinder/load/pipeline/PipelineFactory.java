@@ -13,6 +13,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -42,6 +43,7 @@ public final class PipelineFactory {
                 config,
                 createAdmission(environment, config, tasks),
                 pool,
+                new Semaphore(1),
                 new LoadMemory(environment.scheduler(), pool, config.memoryBudgetBytes(), config.maxLateWriteBytes()),
                 new EncoderCache(),
                 tasks);
