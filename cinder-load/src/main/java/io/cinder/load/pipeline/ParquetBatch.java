@@ -92,7 +92,7 @@ final class ParquetBatch {
 
     private static RowTransformer createTransformer(RowMapping mapping, TaskWorkspace workspace) {
         RowTransformer transformer = mapping.createTransformer();
-        transformer.setActivityCheck(workspace::checkNotCancelled);
+        workspace.attachTransformer(transformer);
         return transformer;
     }
 }

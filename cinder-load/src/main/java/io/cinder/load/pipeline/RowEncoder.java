@@ -50,7 +50,7 @@ public final class RowEncoder {
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
         ColumnBatch batch = workspace.getBatch(getPlan());
         RowTransformer transformer = mapping.createTransformer();
-        transformer.setActivityCheck(workspace::checkNotCancelled);
+        workspace.attachTransformer(transformer);
         var output = new ChunkOutput(mapping.getSchema(), workspace);
         Runnable addSegments = () -> transformer.transformBatch(batch, workspace.parser::getRowLine, rows -> {
             output.encodeBatch(rows);

@@ -13,6 +13,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
+import io.cinder.load.transform.RowTransformer;
 import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.segment.Segment;
@@ -52,6 +53,8 @@ public final class TaskWorkspace {
     private BooleanSupplier isCancelled = () -> false;
     private boolean hasUnknownState;
     private LongConsumer outputMemory = _ -> {};
+    private long outputBytes;
+    private long peakStringBytes;
 
     public TaskWorkspace(int chunkBytes) {
         this.chunkBytes = chunkBytes;
@@ -103,17 +106,35 @@ public final class TaskWorkspace {
         }
     }
 
-    /// Sets the memory of the current task for [#reserveOutput].
+    /// Makes `transformer` end with the current task's load, and charge its strings to the task.
+    public void attachTransformer(RowTransformer transformer) {
+        transformer.setActivityCheck(this::checkNotCancelled);
+        transformer.setStringMemory(this::reserveStrings);
+    }
+
+    /// Sets the memory of the current task for its segments and computed strings.
     ///
     /// @param memory receives the size to reserve
     public void setOutputMemory(LongConsumer memory) {
         outputMemory = memory;
+        outputBytes = 0;
+        peakStringBytes = 0;
     }
 
     /// Charges the task's segments beyond the size of a chunk, which its input covers. Throws if memory is exhausted.
     void reserveOutput(long sizeBytes) {
         if (sizeBytes > chunkBytes) {
-            outputMemory.accept(sizeBytes - chunkBytes);
+            outputMemory.accept(sizeBytes - chunkBytes + peakStringBytes);
+            outputBytes = sizeBytes - chunkBytes;
+        }
+    }
+
+    /// Charges whole chunks, because the size grows with each row. The workspace covers the remainder.
+    private void reserveStrings(long sizeBytes) {
+        long chargedBytes = sizeBytes - sizeBytes % chunkBytes;
+        if (chargedBytes > peakStringBytes) {
+            outputMemory.accept(outputBytes + chargedBytes);
+            peakStringBytes = chargedBytes;
         }
     }
 

@@ -121,7 +121,7 @@ public final class EventEncoder {
                     vector.setObject(row, readOrigin(event, column, mapping));
                 }
             });
-            transformer.setActivityCheck(workspace::checkNotCancelled);
+            workspace.attachTransformer(transformer);
             var output = new ChunkOutput(mapping.getSchema(), workspace);
             ParseResult result = transformer.mergeResult(encodeRows(batch, mapping, transformer, output));
             List<EncodedSegment> segments = output.getSegments();

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class RowTransformer {
     private final @Nullable PartitionFilter partitionFilter;
     private final RejectionLog rejections = new RejectionLog();
     private Runnable checkActive = () -> {};
+    private LongConsumer stringMemory = _ -> {};
     private long unselectedRowCount;
     private long computedStringBytes;
 
@@ -60,6 +62,11 @@ public final class RowTransformer {
         checkActive = activityCheck;
     }
 
+    /// @param memory gets the size of the current slice's strings before they are allocated, and may throw
+    public void setStringMemory(LongConsumer memory) {
+        stringMemory = memory;
+    }
+
     /// Passes the table rows for `parsedRows` to `consumer`, in as many slices as the memory of the expressions needs.
     /// They may share memory with `parsedRows`.
     public void transformBatch(
@@ -73,7 +80,7 @@ public final class RowTransformer {
         while (startRow < rows.getRowCount()) {
             checkActive.run();
             int rowCount = Math.min(sliceRowCount, rows.getRowCount() - startRow);
-            var stringLimit = rowCount == 1 ? new StringLimit() : new StringLimit(MAX_SLICE_STRING_BYTES);
+            StringLimit stringLimit = createStringLimit(rowCount);
             SliceTransformer slice = createSlice(rows, lineOfParsedRow, startRow, rowCount, stringLimit);
             ColumnBatch tableRows;
             try {
@@ -104,7 +111,7 @@ public final class RowTransformer {
             return false;
         }
         ColumnBatch rows = appendExtraColumns(Vectors.gatherRows(parsedRows, new int[] {row}), row);
-        SliceTransformer slice = createSlice(rows, _ -> 0, 0, 1, new StringLimit());
+        SliceTransformer slice = createSlice(rows, _ -> 0, 0, 1, createStringLimit(1));
         slice.applyPrecedingFilter();
         unselectedRowCount += slice.getUnselectedRowCount();
         return slice.getUnselectedRowCount() > 0;
@@ -134,6 +141,10 @@ public final class RowTransformer {
 
     public long getUnselectedRowCount() {
         return unselectedRowCount;
+    }
+
+    private StringLimit createStringLimit(int rowCount) {
+        return new StringLimit(rowCount == 1 ? StringLimit.MAX_SIZE_BYTES : MAX_SLICE_STRING_BYTES, stringMemory);
     }
 
     private SliceTransformer createSlice(

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.runtime.Disk;
 import io.cinder.format.InputChunk;
@@ -64,6 +66,17 @@ class RepeatedStringsTest {
                 createEncoder("csv", "id, day = DATE '2027-01-08', note = substr(lpad(id, 100000, 'x'), 1, 1)");
 
         assertThat(TestRows.readSortedIds(encodeIds(encoder, 1_000).segments())).hasSize(1_000);
+    }
+
+    @Test
+    void chargesComputedStringsAndRejectsNoRowIfTheyAreRefused() {
+        workspace.setOutputMemory(_ -> {
+            throw new CinderException(ErrorCode.OVERLOADED, "The pool is full");
+        });
+        RowEncoder encoder =
+                createEncoder("csv", "id, day = DATE '2027-01-08', note = substr(lpad(id, 900000, 'x'), 1, 1)");
+
+        assertThatThrownBy(() -> encodeIds(encoder, 3)).hasMessageContaining("The pool is full");
     }
 
     @Test

@@ -15,15 +15,16 @@ public record ClientMemory(
     public static ClientMemory createIn(MemoryBudget memory) {
         MemoryPool share = memory.getPool(MemoryShare.STATEMENT);
         long guaranteedBytes = share.getGuaranteedBytes() / 4;
-        // The other three children keep their guarantees.
+        // The other children keep their guarantees.
         long limitBytes = share.getLimitBytes() - 3 * guaranteedBytes;
         return new ClientMemory(
                 new ConnectionBudget(memory.getPool(MemoryShare.CONNECTION)),
                 new StatementBudget(share.createChild("statement_text", guaranteedBytes, limitBytes)),
                 new StatementBudget(
-                        share.createChild("prepared_statement", guaranteedBytes, share.getLimitBytes() / 2)),
+                        share.createChild("prepared_statement", guaranteedBytes / 2, share.getLimitBytes() / 2)),
                 new TokenBudget(
                         share.createChild("small_statement_tokens", guaranteedBytes, limitBytes),
-                        share.createChild("large_statement_tokens", guaranteedBytes, limitBytes)));
+                        share.createChild("large_statement_tokens", guaranteedBytes, limitBytes),
+                        share.createChild("listing_reserve", guaranteedBytes / 2, guaranteedBytes / 2)));
     }
 }

@@ -12,7 +12,7 @@ import java.time.Duration;
 /// Makes complete statements wait until their tokens and syntax trees fit. Thread-safe.
 ///
 /// @param smallPool for statements of the size of dashboard queries, which thus never wait for large ones
-public record TokenBudget(MemoryPool smallPool, MemoryPool largePool) {
+public record TokenBudget(MemoryPool smallPool, MemoryPool largePool, MemoryPool listingReserve) {
     /// A token takes about 80 bytes, and a query or a syntax tree holds it a second time.
     private static final long BYTES_PER_TOKEN = 160;
 
@@ -49,12 +49,8 @@ public record TokenBudget(MemoryPool smallPool, MemoryPool largePool) {
         return reservation;
     }
 
-    /// Charges a listing that a cursor keeps, or throws `OVERLOADED`. One that exceeds half of the pool counts as that
-    /// half, so that an idle node accepts any listing.
-    public MemoryReservation reserveListing(long sizeBytes) {
-        MemoryReservation reservation = largePool.openReservation("the listing of a cursor");
-        reservation.addBytes(Math.clamp(sizeBytes - StatementBudget.UNCOUNTED_BYTES, 0, largePool.getLimitBytes() / 2));
-        return reservation;
+    public ListingMemory openListingMemory() {
+        return new ListingMemory(largePool, listingReserve);
     }
 
     /// Returns an empty reservation for the values that the running statement `sql` computes and keeps.

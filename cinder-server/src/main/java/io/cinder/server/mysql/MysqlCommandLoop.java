@@ -236,7 +236,7 @@ final class MysqlCommandLoop {
         String sql = preparedStatements.bindStatement(statementId, request);
         executeSql(preparedStatements.getDatabaseName(statementId), sql, result -> {
             if (requestsCursor && result instanceof StatementResult.Rows rows) {
-                statements.reserveCursorMemory(session, rows);
+                statements.reserveCursorMemory(session);
                 cursors.openCursor(statementId, rows);
             } else {
                 responses.writeResult(result, RowFormat.BINARY);

@@ -22,11 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The partitions and tablets of a table at one snapshot, for `SHOW PARTITIONS` and `SHOW TABLETS`.
 final class LayoutListing {
+    /// A map entry with its key and value, and its part of the response.
+    private static final long BYTES_PER_TABLET_SIZE = 120;
+
     private final TableSnapshot table;
+    private final long tabletCount;
     private final @Nullable Partitioning partitioning;
 
     /// Null at feature level 1.
@@ -47,6 +52,10 @@ final class LayoutListing {
         }
         table = snapshot;
         partitioning = table.descriptor().getSchema().partitioning();
+        tabletCount = table.partitions().values().stream()
+                .mapToLong(partition -> partition.tabletVersions().length)
+                .sum();
+        context.getListingMemory().addBytes(BYTES_PER_TABLET_SIZE * tabletCount);
         tabletSizesBytes = context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2
                 ? null
                 : context.callCoordinator(new ReadTabletSizes(table.descriptor().id()))
@@ -75,10 +84,9 @@ final class LayoutListing {
     }
 
     StatementResult showTablets(MetadataClient metadata, RowFilter filter) {
-        List<Tablet> tablets = table.partitions().values().stream()
+        Stream<Tablet> tablets = table.partitions().values().stream()
                 .flatMap(partition -> IntStream.range(0, partition.tabletVersions().length)
-                        .mapToObj(index -> new Tablet(partition, index)))
-                .toList();
+                        .mapToObj(index -> new Tablet(partition, index)));
         return new ResultTable<Tablet>()
                 .addNumber("TabletId", tablet -> tablet.getDescriptor().id().value())
                 .addText("PartitionName", tablet -> getName(tablet.partition()))
@@ -91,7 +99,7 @@ final class LayoutListing {
                         "Replicas",
                         tablet -> formatNodeNames(tablet.getDescriptor().replicaNodeIds(), metadata))
                 .addColumn("DataSize", DataType.BIGINT, tablet -> sumSizes(List.of(tablet.getDescriptor())))
-                .createResult(tablets, filter);
+                .streamResult(tablets, tabletCount, filter);
     }
 
     private @Nullable Long sumSizes(List<TabletDescriptor> tablets) {

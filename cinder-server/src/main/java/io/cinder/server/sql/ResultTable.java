@@ -86,18 +86,22 @@ public final class ResultTable<T> {
         return wrapRows(elements.map(this::computeRow).iterator(), 0);
     }
 
+    /// Holds no more than one of `elements` at a time, unless `filter` sorts them.
+    StatementResult streamResult(Stream<? extends T> elements, long elementCount, RowFilter filter) {
+        return wrapRows(selectRows(elements, filter), filter.isSorted() ? elementCount : 1);
+    }
+
     public StatementResult createResult(Collection<? extends T> elements) {
         return wrapRows(elements.stream().map(this::computeRow).iterator(), elements.size());
     }
 
     public StatementResult createResult(Collection<? extends T> elements, RowFilter filter) {
+        return wrapRows(selectRows(elements.stream(), filter), elements.size());
+    }
+
+    private Iterator<List<@Nullable Object>> selectRows(Stream<? extends T> elements, RowFilter filter) {
         List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
-        return wrapRows(
-                filter.selectRows(
-                                columnNames,
-                                elements.stream().map(this::computeRow).toList())
-                        .iterator(),
-                elements.size());
+        return filter.selectRows(columnNames, elements.map(this::computeRow)).iterator();
     }
 
     private StatementResult wrapRows(Iterator<List<@Nullable Object>> rows, long retainedRowCount) {

@@ -17,6 +17,7 @@ import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
+import io.cinder.server.memory.ListingMemory;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.QualifiedName;
 import java.time.Duration;
@@ -57,6 +58,7 @@ public final class StatementContext {
     private final List<String> warnings = new ArrayList<>();
     private final String sql;
     private final StatementAudit audit;
+    private final ListingMemory listingMemory;
     private UserAccount account;
     private boolean columnsOnly;
     private @Nullable Instant fixedTime;
@@ -64,7 +66,10 @@ public final class StatementContext {
     private volatile boolean isEvictable;
     private volatile @Nullable QueryResult lastQuery;
 
-    StatementContext(NodeContext node, Session session, @Nullable String databaseName, String sql) {
+    StatementContext(
+            NodeContext node, Session session, @Nullable String databaseName, String sql, ListingMemory listingMemory) {
+        this.listingMemory = listingMemory;
+        cleanupActions.add(listingMemory::close);
         this.databaseName = databaseName;
         this.isDatabaseAmbiguous =
                 !session.areStatementsCachedByDatabase() && !Objects.equals(databaseName, session.getDatabaseName());
@@ -145,6 +150,10 @@ public final class StatementContext {
 
     long getMaxRowCount() {
         return columnsOnly ? 0 : session.getVariables().getSelectLimit();
+    }
+
+    ListingMemory getListingMemory() {
+        return listingMemory;
     }
 
     Rpc getRpc() {
@@ -296,6 +305,10 @@ public final class StatementContext {
             throw new CinderException(ErrorCode.ACCESS_DENIED, "Cannot make changes while transaction_read_only is 1");
         }
         changeRequested = true;
+    }
+
+    boolean hasRequestedChange() {
+        return changeRequested;
     }
 
     /// Returns whether the statement may have changed data, although it failed with `error`.

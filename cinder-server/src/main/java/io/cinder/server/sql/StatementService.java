@@ -3,10 +3,12 @@ package io.cinder.server.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Iterators;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.ResultColumn;
+import io.cinder.server.memory.ListingMemory;
 import io.cinder.server.memory.TokenBudget;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.SqlComments;
@@ -95,23 +97,37 @@ public final class StatementService {
     /// Runs `sql` with `databaseName` in place of the session's current database.
     public void executeStatement(Session session, @Nullable String databaseName, String sql, ResultWriter writer)
             throws IOException {
-        runStatement(new StatementContext(node, session, databaseName, sql), writer);
+        runStatement(new StatementContext(node, session, databaseName, sql, tokenBudget.openListingMemory()), writer);
     }
 
     /// Returns the result columns of `sql`, which must be a query or a listing. A query is only planned.
     public List<ResultColumn> describeColumns(Session session, String sql) throws IOException {
-        var context = new StatementContext(node, session, session.getDatabaseName(), sql);
+        var context =
+                new StatementContext(node, session, session.getDatabaseName(), sql, tokenBudget.openListingMemory());
         context.requestColumnsOnly();
         List<ResultColumn> columns = new ArrayList<>();
         runStatement(context, result -> columns.addAll(((StatementResult.Rows) result).columns()));
         return columns;
     }
 
-    /// Charges `result` until the running statement of `session`, or its [ResultCursor], is closed.
-    public void reserveCursorMemory(Session session, StatementResult.Rows result) {
-        session.findRunningStatement()
-                .orElseThrow()
-                .addCleanupAction(tokenBudget.reserveListing(result.unchargedBytes())::close);
+    /// Throws `OVERLOADED` if there is no memory for a [ResultCursor] on the running statement of `session`.
+    public void reserveCursorMemory(Session session) {
+        session.findRunningStatement().orElseThrow().getListingMemory().leaveReserve();
+    }
+
+    /// Charges a listing before its rows are computed, and until its statement or cursor is closed.
+    private static StatementResult chargeListing(StatementResult result, ListingMemory memory) {
+        if (!(result instanceof StatementResult.Rows listing) || listing.unchargedBytes() == 0) {
+            return result;
+        }
+        memory.addBytes(listing.unchargedBytes());
+        return new StatementResult.Rows(
+                listing.columns(),
+                Iterators.transform(listing.rows(), row -> {
+                    memory.reserveRow(row);
+                    return row;
+                }),
+                listing.snapshotIndex());
     }
 
     private void runStatement(StatementContext context, ResultWriter writer) throws IOException {
@@ -132,7 +148,9 @@ public final class StatementService {
             if (affectedRowCount > 0) {
                 session.recordWrite();
             }
-            writer.writeResult(result);
+            // The report of a change must not fail after that change.
+            writer.writeResult(
+                    context.hasRequestedChange() ? result : chargeListing(result, context.getListingMemory()));
             outcome = "OK";
             statementCounter.labelValues(outcome).inc();
         } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {

@@ -8,6 +8,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryBudget;
 import io.cinder.core.memory.MemoryPolicy;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,15 +17,16 @@ class TokenBudgetTest {
     private final ClientMemory memory = ClientMemory.createIn(new MemoryBudget(new MemoryPolicy(128 << 20)));
 
     @Test
-    void limitsListingsOfCursorsButAcceptsAnySingleOne() {
-        memory.tokens().reserveListing(1L << 40).close();
+    void limitsListingsAndKeepsAReserveFromCursors() {
+        assertRefusal(ErrorCode.LIMIT_EXCEEDED, () -> openListing(1L << 40));
+        assertRefusal(ErrorCode.OVERLOADED, () -> IntStream.range(0, 128).forEach(_ -> openListing(1 << 20)));
+        assertRefusal(
+                ErrorCode.OVERLOADED,
+                () -> IntStream.range(0, 128).forEach(_ -> openListing(20_000).leaveReserve()));
 
-        assertThatThrownBy(() ->
-                        IntStream.range(0, 128).forEach(_ -> memory.tokens().reserveListing(1 << 20)))
-                .isInstanceOfSatisfying(
-                        CinderException.class,
-                        refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED));
-        memory.tokens().reserveListing(StatementBudget.UNCOUNTED_BYTES).close();
+        openListing(100_000).close();
+        openListing(StatementBudget.UNCOUNTED_BYTES).leaveReserve();
+        assertRefusal(ErrorCode.OVERLOADED, () -> openListing(0).reserveRow(List.of("x".repeat(1 << 20))));
     }
 
     @Test
@@ -46,5 +48,18 @@ class TokenBudgetTest {
 
         assertThat(acceptedCount).isPositive();
         assertThat(codes).containsExactly(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    private ListingMemory openListing(long sizeBytes) {
+        ListingMemory listing = memory.tokens().openListingMemory();
+        listing.addBytes(sizeBytes);
+        return listing;
+    }
+
+    private static void assertRefusal(ErrorCode expectedCode, Runnable request) {
+        assertThatThrownBy(request::run)
+                .isInstanceOfSatisfying(
+                        CinderException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
     }
 }

@@ -12,6 +12,9 @@ public final class ConstantFolder {
     /// A longer string is computed during execution, where its memory is limited.
     private static final int MAX_FOLDED_STRING_BYTES = 4096;
 
+    /// Planning charges no strings, so a call with larger intermediate results is also left to execution.
+    private static final long MAX_COMPUTED_BYTES = 1 << 20;
+
     private ConstantFolder() {}
 
     /// Keeps a call that fails, because it may be in a branch that no row takes.
@@ -36,8 +39,9 @@ public final class ConstantFolder {
         if (!call.arguments().stream().allMatch(Constant.class::isInstance) || DoubleGuard.hasInexactConstant(call)) {
             return call;
         }
+        var stringLimit = new StringLimit(MAX_COMPUTED_BYTES, _ -> {});
         var compiler =
-                new ExpressionCompiler(new StringMeter(new StringLimit()::reserveBytes), WorkMeter.createForPlanning());
+                new ExpressionCompiler(new StringMeter(stringLimit::reserveBytes), WorkMeter.createForPlanning());
         try {
             ColumnVector result = compiler.compileRoot(call).evaluateBatch(new ColumnBatch(List.of(), 1));
             return result.getStringLength(0) > MAX_FOLDED_STRING_BYTES
@@ -45,6 +49,11 @@ public final class ConstantFolder {
                     : Constant.of(result.getObject(0), call.type());
         } catch (WorkMeter.StepLimitException _) {
             return call;
+        } catch (CinderException failure) {
+            if (stringLimit.isExceeded()) {
+                return call;
+            }
+            throw failure;
         }
     }
 }

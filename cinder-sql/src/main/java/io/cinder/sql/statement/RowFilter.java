@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The clauses that may end any `SHOW` statement. Conditions compare text, and ignore letter case except in
@@ -108,22 +109,26 @@ public final class RowFilter {
         return Pattern.compile(regex + "\\z)", regexFlags | Pattern.DOTALL);
     }
 
-    public List<List<@Nullable Object>> selectRows(List<String> columnNames, List<List<@Nullable Object>> rows) {
+    /// Returns whether the result of [#selectRows] holds all rows at once, from when its first is read.
+    public boolean isSorted() {
+        return orderColumnName != null;
+    }
+
+    public Stream<List<@Nullable Object>> selectRows(List<String> columnNames, Stream<List<@Nullable Object>> rows) {
         List<List<Predicate<List<@Nullable Object>>>> predicates = alternatives.stream()
                 .map(conjunction -> conjunction.stream()
                         .map(condition -> bindCondition(condition, columnNames))
                         .toList())
                 .toList();
-        List<List<@Nullable Object>> selected = new ArrayList<>(rows);
-        selected.removeIf(row -> predicates.stream()
-                .noneMatch(conjunction -> conjunction.stream().allMatch(predicate -> predicate.test(row))));
+        Stream<List<@Nullable Object>> selected = rows.filter(row -> predicates.stream()
+                .anyMatch(conjunction -> conjunction.stream().allMatch(predicate -> predicate.test(row))));
         if (orderColumnName != null) {
             int columnIndex = getColumnIndex(orderColumnName, columnNames);
             int direction = descending ? -1 : 1;
-            selected.sort((left, right) -> direction * compareValues(left.get(columnIndex), right.get(columnIndex)));
+            selected = selected.sorted(
+                    (left, right) -> direction * compareValues(left.get(columnIndex), right.get(columnIndex)));
         }
-        return selected.subList(
-                Math.min(offset, selected.size()), (int) Math.min((long) offset + limit, selected.size()));
+        return selected.skip(offset).limit(limit);
     }
 
     private static Predicate<List<@Nullable Object>> bindCondition(Condition condition, List<String> columnNames) {

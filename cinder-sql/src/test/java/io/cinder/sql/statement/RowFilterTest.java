@@ -23,7 +23,7 @@ class RowFilterTest {
             ORDER BY size DESC LIMIT 1 OFFSET 1                | axb
             """)
     void selectsMatchingRowsInOrder(String clauses, String expectedNames) {
-        assertThat(RowFilter.parse(new TokenCursor(clauses)).selectRows(List.of("Name", "Size"), ROWS))
+        assertThat(RowFilter.parse(new TokenCursor(clauses)).selectRows(List.of("Name", "Size"), ROWS.stream()))
                 .map(List::getFirst)
                 .containsExactly((Object[]) expectedNames.split(" "));
     }
