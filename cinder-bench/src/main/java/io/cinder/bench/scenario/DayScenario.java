@@ -4,20 +4,27 @@ import io.cinder.bench.history.HistoryChecker;
 import io.cinder.bench.history.HistoryEvent;
 import io.cinder.bench.history.HistoryFile;
 import io.cinder.bench.verify.FaultKind;
+import io.cinder.bench.verify.ProcessOutages;
 import io.cinder.bench.verify.VerifiedCluster;
 import io.cinder.bench.verify.Verifier;
 import io.cinder.bench.workload.BodyFormat;
 import io.cinder.bench.workload.ColdTable;
+import io.cinder.bench.workload.QueryAttempt;
 import io.cinder.bench.workload.RequestSamples;
 import io.cinder.bench.workload.SalesFiles;
 import io.cinder.bench.workload.SalesTable;
 import io.cinder.bench.workload.Traffic;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /// Sales pushes, dashboard queries and a wide file load on a cluster with many replicas, while the [Verifier] runs its
 /// own clients and injects its faults.
@@ -27,6 +34,7 @@ record DayScenario(BenchContext context) {
 
     private static final Duration SLOW_QUERY_LATENCY = Duration.ofSeconds(2);
     private static final double MAX_SLOW_QUERY_PERCENT = 0.1;
+    private static final int MAX_PRINTED_FAILURE_COUNT = 50;
 
     /// About twelve replicas on each of 240 nodes, so that every node fault affects the file load.
     private static final SalesTable.Shape FILE_TABLE_SHAPE = new SalesTable.Shape(1_000, BodyFormat.CSV, 1_000_000);
@@ -50,7 +58,8 @@ record DayScenario(BenchContext context) {
                 FILE_LOAD_BYTES,
                 context.options().seed + 1);
         Traffic traffic = context.startPushes(context.table(), context.getNodeIndexes(), Long.MAX_VALUE);
-        traffic.startQueriesWithFailover(context.options().queriesPerSecond);
+        Queue<QueryAttempt> attempts = new ConcurrentLinkedQueue<>();
+        traffic.startObservedQueries(context.options().queriesPerSecond, attempts::add);
         long originNanos;
         try (files;
                 traffic;
@@ -64,6 +73,33 @@ record DayScenario(BenchContext context) {
         List<HistoryEvent> events = HistoryFile.readEvents(historyPath);
         HistoryChecker.checkHistory(events).getExamples().forEach(context.database()::recordWrongAnswer);
         reportFigures(traffic, events, originNanos);
+        reportFailedQueries(attempts, verifier.cluster().outages(), traffic.getCreationNanos());
+    }
+
+    private void reportFailedQueries(Collection<QueryAttempt> attempts, ProcessOutages outages, long originNanos) {
+        List<LocalProcess> nodes = context.requireLocalCluster().getNodes();
+        long downNodeQueryCount = 0;
+        long failedQueryCount = 0;
+        for (QueryAttempt attempt : attempts) {
+            String nodeName = nodes.get(attempt.nodeIndex()).getName();
+            RawResponse response = attempt.response();
+            boolean wasNodeDown = outages.overlapsOutage(nodeName, attempt.startNanos(), response.endNanos());
+            downNodeQueryCount += wasNodeDown ? 1 : 0;
+            if (attempt.hasFailed(SLOW_QUERY_LATENCY, wasNodeDown) && ++failedQueryCount <= MAX_PRINTED_FAILURE_COUNT) {
+                context.progressOutput()
+                        .printf(
+                                "Failed query=%s on node=%s at second=%.1f with latencyMillis=%d: %s%n",
+                                attempt.query(),
+                                nodeName,
+                                (attempt.startNanos() - originNanos) / 1e9,
+                                attempt.getLatency().toMillis(),
+                                response.hasSucceeded()
+                                        ? "late answer"
+                                        : response.body().strip());
+            }
+        }
+        context.report().addCount("downNodeQueryCount", downNodeQueryCount);
+        context.report().addExpectingZero("failedQueryCount", failedQueryCount);
     }
 
     private void loadFiles(SalesFiles files, SalesTable table) {
@@ -103,7 +139,6 @@ record DayScenario(BenchContext context) {
                 "queriesOver2sPercent",
                 100.0 * queries.countSlowerThan(SLOW_QUERY_LATENCY) / queries.getCount(),
                 MAX_SLOW_QUERY_PERCENT);
-        report.addExpectingZero("failedQueryCount", queries.getFailureCount());
         context.reportPeakMemory();
     }
 }

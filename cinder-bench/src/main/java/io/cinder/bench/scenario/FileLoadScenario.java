@@ -90,6 +90,9 @@ record FileLoadScenario(BenchContext context) {
             baseline.reportHealthyPhase();
             baseline.reportWindow("", startNanos, commitNanos, Double.MAX_VALUE);
             baseline.reportWindow("Recovery", commitNanos, endNanos, Double.MAX_VALUE);
+            var control = ControlRun.run(context, traffic, endNanos, this::startPeakTraffic);
+            control.reportWindow("", startNanos, commitNanos, Double.MAX_VALUE);
+            control.reportWindow("Recovery", commitNanos, endNanos, Double.MAX_VALUE);
             context.report().addExpectingZero("retryCount", traffic.getPushes().getFailureCount());
             context.report()
                     .addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());

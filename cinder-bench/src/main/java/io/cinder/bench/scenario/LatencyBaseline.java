@@ -42,9 +42,14 @@ record LatencyBaseline(BenchContext context, Traffic traffic, long endNanos) {
         listSelectors()
                 .forEach((kind, selector) ->
                         context.report().addFigure("healthy" + kind + "P99Ms", getHealthyP99Millis(selector)));
-        printTimeline("push", traffic.getPushes());
-        printTimeline("query", traffic.getQueries());
-        printTimeline("selective query", traffic.getSelectiveQueries());
+        printTimelines(context, "", traffic);
+    }
+
+    /// @param prefix precedes each kind of request
+    static void printTimelines(BenchContext context, String prefix, Traffic traffic) {
+        printTimeline(context, traffic, prefix + "push", traffic.getPushes());
+        printTimeline(context, traffic, prefix + "query", traffic.getQueries());
+        printTimeline(context, traffic, prefix + "selective query", traffic.getSelectiveQueries());
     }
 
     /// Reports the p99 of each kind of request in a later interval.
@@ -70,7 +75,11 @@ record LatencyBaseline(BenchContext context, Traffic traffic, long endNanos) {
     }
 
     private double computeLimitMillis(WindowSelector selector) {
-        return MAX_P99_RATIO * getHealthyP99Millis(selector) + P99_TOLERANCE_MILLIS;
+        return computeLimitMillis(getHealthyP99Millis(selector));
+    }
+
+    static double computeLimitMillis(double healthyP99Millis) {
+        return MAX_P99_RATIO * healthyP99Millis + P99_TOLERANCE_MILLIS;
     }
 
     private double getHealthyP99Millis(WindowSelector selector) {
@@ -78,7 +87,7 @@ record LatencyBaseline(BenchContext context, Traffic traffic, long endNanos) {
                 .getPercentileMillis(99);
     }
 
-    private void printTimeline(String kind, RequestSamples samples) {
+    private static void printTimeline(BenchContext context, Traffic traffic, String kind, RequestSamples samples) {
         String maxima = LongStream.range(0, (long) samples.getElapsedSeconds())
                 .map(second -> traffic.getCreationNanos() + second * SECOND_NANOS)
                 .mapToObj(startNanos -> samples.selectScheduled(startNanos, startNanos + SECOND_NANOS))

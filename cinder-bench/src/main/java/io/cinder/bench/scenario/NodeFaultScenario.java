@@ -9,7 +9,8 @@ import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.List;
 
-/// Compares the latency on the healthy nodes during a node's fault, and while it recovers, with its [LatencyBaseline].
+/// Compares the latency on the healthy nodes during a node's fault, and while it recovers, with its [LatencyBaseline]
+/// and with a [ControlRun].
 ///
 /// The measured clients use only the healthy nodes throughout. If they also used the faulty one, they would wait for
 /// it and so relieve the others. A separate client with one push a second measures retries after the faulty node.
@@ -64,6 +65,10 @@ record NodeFaultScenario(BenchContext context) {
             baseline.reportHealthyPhase();
             baseline.reportWindow("Fault", faultNanos, recoveryNanos, maxMillis);
             baseline.reportWindow("Recovery", recoveryNanos, endNanos, maxMillis);
+            var control = ControlRun.run(
+                    context, traffic, endNanos, table -> context.startTraffic(table, healthyIndexes, Long.MAX_VALUE));
+            control.reportWindow("Fault", faultNanos, recoveryNanos, maxMillis);
+            control.reportWindow("Recovery", recoveryNanos, endNanos, maxMillis);
             report.addFigure("pushMaxMs", traffic.getPushes().getPercentileMillis(100));
             report.addExpectingZero("retryCount", traffic.getPushes().getFailureCount());
             report.addExpectingZero("failedQueryCount", traffic.getQueries().getFailureCount());

@@ -5,6 +5,9 @@ import io.cinder.tools.cluster.DiskState;
 import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.Waits;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,12 +34,22 @@ final class FaultInjector {
     private final VerifyContext context;
     private final LocalCluster cluster;
     private final RandomGenerator random;
+    private final ProcessOutages outages;
     private final Consumer<String> onFault;
 
-    FaultInjector(VerifyContext context, LocalCluster cluster, RandomGenerator random, Consumer<String> onFault) {
+    /// The victims of the last fault that leaves a majority, nodes first.
+    private List<LocalProcess> downProcesses = List.of();
+
+    FaultInjector(
+            VerifyContext context,
+            LocalCluster cluster,
+            RandomGenerator random,
+            ProcessOutages outages,
+            Consumer<String> onFault) {
         this.context = context;
         this.cluster = cluster;
         this.random = random;
+        this.outages = outages;
         this.onFault = onFault;
     }
 
@@ -79,18 +92,21 @@ final class FaultInjector {
     }
 
     private void pauseVictims(List<LocalProcess> victims) {
+        startOutages(victims);
         victims.forEach(LocalProcess::pause);
         holdFault(FaultKind.PAUSE, victims, true);
         victims.forEach(LocalProcess::resume);
     }
 
     private void restartVictims(FaultKind kind, List<LocalProcess> victims, DiskState diskState) {
+        startOutages(victims);
         victims.forEach(victim -> victim.killWithDisk(diskState));
         holdFault(kind, victims, true);
         victims.forEach(LocalProcess::launch);
     }
 
     private void restoreOldDisks(List<LocalProcess> victims) {
+        startOutages(victims);
         victims.forEach(LocalProcess::backUpDisk);
         restartVictims(FaultKind.KILL, victims, DiskState.OWN);
         waitUntilRecovered();
@@ -130,12 +146,31 @@ final class FaultInjector {
         context.recordEvent(startNanos, interval -> new HistoryEvent.Fault(interval, description, progressExpected));
     }
 
+    private void startOutages(List<LocalProcess> victims) {
+        downProcesses = victims;
+        victims.forEach(victim -> outages.startOutage(victim.getName(), System.nanoTime()));
+    }
+
     /// Fails if a process has exited by itself.
     private void waitUntilRecovered() {
+        for (LocalProcess process : downProcesses) {
+            Waits.pollCondition(PROGRESS_TIMEOUT, () -> !process.isRunning() || acceptsConnections(process));
+            outages.endOutage(process.getName(), System.nanoTime());
+        }
+        downProcesses = List.of();
         cluster.waitUntilReady();
         Waits.sleepFor(MAX_STATUS_AGE);
         cluster.waitUntilCaughtUp();
         cluster.getProcesses().forEach(LocalProcess::waitUntilReady);
+    }
+
+    private static boolean acceptsConnections(LocalProcess process) {
+        URI url = process.getHttpUrl();
+        try (var _ = new Socket(url.getHost(), url.getPort())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private LocalProcess drawProcess(List<LocalProcess> processes) {

@@ -9,7 +9,11 @@ import java.util.Optional;
 /// The cluster under test.
 ///
 /// @param localCluster absent if the verifier can neither signal the processes nor write their import directory
-public record VerifiedCluster(ClientConfig clientConfig, Optional<LocalCluster> localCluster) {
+public record VerifiedCluster(ClientConfig clientConfig, Optional<LocalCluster> localCluster, ProcessOutages outages) {
+    public VerifiedCluster(ClientConfig clientConfig, Optional<LocalCluster> localCluster) {
+        this(clientConfig, localCluster, new ProcessOutages());
+    }
+
     public static VerifiedCluster of(LocalCluster cluster) {
         return new VerifiedCluster(cluster.getClientConfig(), Optional.of(cluster));
     }

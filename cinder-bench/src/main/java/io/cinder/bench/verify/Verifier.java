@@ -116,6 +116,7 @@ public record Verifier(
                         context,
                         local,
                         random,
+                        cluster.outages(),
                         description ->
                                 progressOutput.printf("After %d batches: %s%n", context.getLastBatchId(), description)))
                 .ifPresentOrElse(

@@ -54,6 +54,10 @@ public final class SalesTable {
         return generator;
     }
 
+    long getBatchCount() {
+        return batchCount.get();
+    }
+
     public CheckedPush prepareNextPush() {
         return preparePush(generator.generateBatch(batchCount.getAndIncrement()));
     }

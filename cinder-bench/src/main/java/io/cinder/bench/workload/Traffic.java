@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /// Streams of pushes and queries on a [SalesTable], each request on its own virtual thread. One thread controls it.
@@ -35,6 +35,7 @@ public final class Traffic implements AutoCloseable {
 
     private final SalesTable table;
     private final Config config;
+    private final long initialBatchCount;
     private final TaskGroup streams = new TaskGroup();
     private final Queue<RequestSample> pushSamples = new LinkedBlockingQueue<>();
     private final Queue<RequestSample> querySamples = new LinkedBlockingQueue<>();
@@ -54,6 +55,7 @@ public final class Traffic implements AutoCloseable {
     public Traffic(SalesTable table, Config config) {
         this.table = table;
         this.config = config;
+        this.initialBatchCount = table.getBatchCount();
     }
 
     /// Starts clients that each push their next batch after the previous answer, always to the same node first.
@@ -112,13 +114,14 @@ public final class Traffic implements AutoCloseable {
                         query, selectQueryNode(sequenceNumber), replicaNumber, config.requestTimeout()));
     }
 
-    /// Starts queries that outlast the request timeout, and go to a second node if the first one gives no response.
-    public void startQueriesWithFailover(double queriesPerSecond) {
+    /// Starts queries that outlast the request timeout, so that late answers are checked too. None is sent twice.
+    public void startObservedQueries(double queriesPerSecond, Consumer<QueryAttempt> observer) {
         scheduleQueries(queriesPerSecond, (query, sequenceNumber) -> {
-            LongFunction<RawResponse> sendQuery =
-                    number -> table.sendQuery(query, selectQueryNode(number), OptionalInt.empty(), LONG_QUERY_TIMEOUT);
-            RawResponse response = sendQuery.apply(sequenceNumber);
-            return response.status() == RawResponse.NO_STATUS ? sendQuery.apply(sequenceNumber + 1) : response;
+            int nodeIndex = selectQueryNode(sequenceNumber);
+            long startNanos = System.nanoTime();
+            RawResponse response = table.sendQuery(query, nodeIndex, OptionalInt.empty(), LONG_QUERY_TIMEOUT);
+            observer.accept(new QueryAttempt(query, nodeIndex, startNanos, response));
+            return response;
         });
     }
 
@@ -162,6 +165,11 @@ public final class Traffic implements AutoCloseable {
 
     public RequestSamples getSelectiveQueries() {
         return new RequestSamples(List.copyOf(selectiveQuerySamples));
+    }
+
+    /// Returns how many batches the table had before this traffic.
+    public long getInitialBatchCount() {
+        return initialBatchCount;
     }
 
     public long getCreationNanos() {
