@@ -18,7 +18,8 @@ class ListingMemoryTest {
         })) {
             String database = cluster.createDatabase("CREATE TABLE t (id INT) PROPERTIES ('replication_num' = '1')");
             IntStream.range(0, 8)
-                    .mapToObj(index -> "ALTER TABLE t ADD COLUMN c%d INT COMMENT '%s'".formatted(index, "x".repeat(480_000)))
+                    .mapToObj(index ->
+                            "ALTER TABLE t ADD COLUMN c%d INT COMMENT '%s'".formatted(index, "x".repeat(480_000)))
                     .forEach(sql -> cluster.getClient().executeStatement(database, sql));
 
             assertThat(cluster.queryRows(database, "SHOW FULL COLUMNS FROM t")).hasSize(9);
