@@ -18,6 +18,13 @@ the root's path. It also loaded an edited copy with `d = 1` for `d=1`; runs now 
 Reordered rows have no common run. So a file also commits the label of its `RecordMultiset`, the count and the sum of its records'
 hashes. A file that repeats fewer than 16 distinct records has none, because unrelated ones can have equal counts.
 
+An independent check of recorded histories, run by a model, doubled rows in two more ways (`FilePusherTest`).
+
+- A file ended with the only row of a loaded one. A file of one loaded row now commits a label that each file's last record is compared with.
+- Two commands loaded a file and its appended copy at once. `ProcessLocks` now extends the locks on labels to a user's other processes.
+  Commands on different machines can still overlap. A shared label for the rows would change the labels of 0.2.0, and a prepared
+  transaction as a lock would block the rerun after a crash. That case needs a commit of several labels at once.
+
 **Tests.** `RunSamplerTest`, `LoadAndSqlCommandTest.refusesReorderedCopy`, `refusesCopiesThatShareRunsOfRows`, `refusesAppendedCopyWithAnotherHeaderOrJsonLayout` and
 `loadsUnrelatedFilesWithFewDistinctRows`.
 

@@ -1,7 +1,6 @@
 package io.cinder.cli.command;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientException;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -100,10 +100,15 @@ final class FilePusher {
                         runLabels.stream())
                 .distinct()
                 .toList();
+        // Not locked, because unrelated files often end with one equal row.
+        List<String> lastRecordLabels =
+                LoadFile.deriveRunLabels(List.of(hashes.runs().lastRecord()));
         lockLabels(checkedLabels);
-        try {
+        try (var processLocks = new ProcessLocks((database + "." + table).toLowerCase(Locale.ROOT))) {
+            processLocks.lockLabels(labelsByName.getFirst().rowsLabel(), checkedLabels);
             Set<String> committed = new HashSet<>();
-            for (List<String> labels : Lists.partition(checkedLabels, LABELS_PER_LOOKUP)) {
+            for (List<String> labels :
+                    Iterables.partition(Iterables.concat(checkedLabels, lastRecordLabels), LABELS_PER_LOOKUP)) {
                 TableLabels found = readLabels(labels);
                 if (tableId != null && found.tableId() != null && !tableId.equals(found.tableId())) {
                     return Optional.empty();
@@ -116,7 +121,11 @@ final class FilePusher {
             String rowsLabel = findEarlierLoad(labelsByName, committed).orElse(null);
             if (rowsLabel == null) {
                 if (!isEmpty) {
-                    checkFileIsNew(tableId, labelsByName, Iterables.concat(contentLabels, runLabels), committed);
+                    checkFileIsNew(
+                            tableId,
+                            labelsByName,
+                            Iterables.concat(contentLabels, runLabels, lastRecordLabels),
+                            committed);
                 }
                 rowsLabel = names.featureLevel() < FeatureLevel.LEVEL_2 ? current.legacyLabel() : current.rowsLabel();
                 if (rowsLabel.equals(current.rowsLabel()) && !rowsLabel.equals(current.sourceLabel())) {
@@ -138,6 +147,10 @@ final class FilePusher {
                 }
                 if (names.featureLevel() < FeatureLevel.LEVEL_3) {
                     markers.addAll(contentLabels);
+                }
+                // A filtered trailer is no row that a later file could repeat.
+                if (hashes.runs().recordCount() == 1 && result.loadedRowCount() > 0) {
+                    markers.addAll(lastRecordLabels);
                 }
                 markers.removeAll(committed);
                 markers.stream()

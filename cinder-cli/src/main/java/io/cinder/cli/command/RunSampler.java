@@ -39,7 +39,8 @@ final class RunSampler implements RecordScanner.Sink {
 
     /// @param marked the runs that a loaded file commits
     /// @param checked the runs that a new file looks up, which include `marked`
-    record Runs(List<HashCode> marked, List<HashCode> checked) {}
+    /// @param lastRecord what a loaded file with only that record has committed
+    record Runs(List<HashCode> marked, List<HashCode> checked, HashCode lastRecord, long recordCount) {}
 
     private record InputRecord(long hash, long sizeBytes) {}
 
@@ -72,7 +73,11 @@ final class RunSampler implements RecordScanner.Sink {
 
     Runs finishInput() {
         scanner.finishInput();
-        var runs = new Runs(new ArrayList<>(), new ArrayList<>());
+        var runs = new Runs(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                hashRun("only", lastRecords.reversed().stream().limit(1).toList()),
+                recordCount);
         addEdgeRuns("first", firstRecords, 1, runs);
         // Unrelated files often end with one equal row.
         addEdgeRuns("last", List.copyOf(lastRecords).reversed(), 2, runs);

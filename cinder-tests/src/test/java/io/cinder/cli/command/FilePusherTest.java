@@ -15,6 +15,7 @@ import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,8 +23,10 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
@@ -96,6 +99,40 @@ class FilePusherTest {
         pushFile(cluster.getClient(), "items", "items.csv", newText);
 
         assertThat(countRows("items")).isEqualTo(String.valueOf(newText.lines().count()));
+    }
+
+    @Test
+    void refusesAppendedCopyThatAnotherCommandLoadsConcurrently() throws IOException {
+        var copy = new FutureTask<>(
+                () -> pushFile(cluster.getClient(), "items", "copy.csv", ROWS + "5,e\n6,f\n7,g\n8,h\n"));
+        pushThroughProxy((request, response) -> {
+            if (request.target().contains("source-")) {
+                Thread thread = Thread.ofPlatform().start(copy);
+                Waits.waitUntil(
+                        "the copy has ended or waits",
+                        TestCluster.TIMEOUT,
+                        () -> copy.isDone()
+                                || Arrays.stream(thread.getStackTrace())
+                                        .anyMatch(frame -> frame.getClassName().equals(ProcessLocks.class.getName())));
+            }
+            return response;
+        });
+
+        assertThatThrownBy(copy::get).hasMessageContaining("rows of a loaded file");
+        assertThat(countRows("items")).isEqualTo("4");
+    }
+
+    @Test
+    void refusesFileThatEndsWithTheOnlyLoadedRowOfAnother() throws IOException {
+        CinderClient client = cluster.getClient();
+        new FilePusher(client, database, "items", false)
+                .pushWithDerivedLabels(
+                        Files.writeString(directory.resolve("trailer.csv"), "4,d\n"), Map.of("where", "id <> 4"));
+        pushFile(client, "items", "items.csv", ROWS);
+        pushFile(client, "items", "single.csv", "9,z\n");
+
+        assertThatThrownBy(() -> pushFile(client, "items", "copy.csv", "7,x\n8,y\n9,z\n"))
+                .hasMessageContaining("rows of a loaded file");
     }
 
     @Test
