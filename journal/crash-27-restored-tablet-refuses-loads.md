@@ -11,5 +11,14 @@
 - **Tests.** `CompactionTest.acceptsLoadsBeforeRestoredRowsetIsMerged` and `acceptsAndMergesLoadsBesideRowsetThatExceedsFreeSpace`.
 - **Cost.** Until such a rowset is merged, queries read more segments than the limit for loads.
 
-**Open.** In one of three later runs, a restore of 90 MB onto a disk of 130 MiB left 2 MB free, and pushes still failed for a full
-disk after 60 s. The cause is not known.
+## Second cause: half-empty log files
+
+- **Symptom.** In one of three later runs, a restore of 76 MB onto a disk of 130 MiB left 2 MB free for good. In another, the
+  restore did not finish.
+- **Cause.** Each segment had 4 to 6 MB, and so took a zero-filled log file of 8 MiB. Only copying a segment out freed the rest,
+  and no copy fitted. The rewriting of partly unused files (LOSS-11) and merges were not involved.
+- **Fix.** `LogTruncator` cuts sealed log files to their records once the tails exceed half the reserve, or the disk is filling.
+  A filling disk recycles no log file. `FileReclaimer` uses the reserve for only one file at a time.
+- **Rejected.** Truncating every sealed file: large pushes would never get a recycled one.
+- **Test.** `FullDiskTest.acceptsLoadsWhileSegmentsLeaveLogFilesHalfEmpty`.
+- **Cost.** Small and filling disks zero-fill more log files. Files from before a restart are still freed only by copying.

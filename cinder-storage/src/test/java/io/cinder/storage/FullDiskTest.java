@@ -2,11 +2,13 @@ package io.cinder.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.protocol.replica.Prepare;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +30,52 @@ class FullDiskTest {
 
         cluster.waitUntilSettled();
         cluster.assertReadsAreExact(0);
+    }
+
+    /// Each segment fills just over half of a log file, and together they take 65% of the disk.
+    @ParameterizedTest
+    @ValueSource(ints = {20, 100})
+    void acceptsLoadsWhileSegmentsLeaveLogFilesHalfEmpty(int intervalMillis) {
+        int segmentBytes = cluster.beginLoad(cluster.getTabletIds(), 1, 2_200)
+                .segments()
+                .getFirst()
+                .bytes()
+                .remaining();
+        assertThat(segmentBytes).isBetween(8_300, 10_000);
+        disk.setCapacityBytes(30L * segmentBytes * 100 / 65);
+        simulation.runFor(Duration.ofSeconds(1));
+        StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 30, 2_200);
+
+        for (Prepare.PendingSegment segment : load.segments()) {
+            cluster.callNode(0, new Prepare(load.transactionId(), List.of(segment), List.of()));
+            simulation.runFor(Duration.ofMillis(intervalMillis));
+        }
+        cluster.commitLoad(load);
+
+        assertThat(simulation.tryRunUntil(() -> cluster.getStatistics(0).refusesLoads(), Duration.ofSeconds(20)))
+                .isFalse();
+        assertThat(cluster.getStatistics(0).logLiveBytes()).isZero();
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void rewritesFileForFewUnusedBytesOnlyWhenLoadsNeedThem() throws IOException {
+        var sharing = new StorageCluster(40, StorageCluster.SMALL_CONFIG, 30);
+        StorageCluster.Load load = sharing.beginLoad(sharing.getTabletIds(), 1, 50);
+        sharing.prepareLoad(load, 0, 1, 2);
+        sharing.commitLoad(load);
+        sharing.waitUntilSettled();
+        sharing.coordinator.removeTablet(sharing.getTabletIds().getLast());
+        SimulatedDisk fillingDisk = sharing.getNode(0).getDisk();
+        fillingDisk.mount().createFile("other").writeFully(0, ByteBuffer.allocate(1_000_000));
+
+        fillingDisk.setCapacityBytes(fillingDisk.getUsedBytes() * 100 / 88);
+        sharing.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(sharing.getStatistics(0).reclaimableBytes()).isPositive();
+
+        fillingDisk.setCapacityBytes(fillingDisk.getUsedBytes() * 100 / 92);
+        sharing.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(sharing.getStatistics(0).reclaimableBytes()).isZero();
     }
 
     @Test

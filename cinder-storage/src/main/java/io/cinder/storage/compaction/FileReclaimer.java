@@ -38,6 +38,9 @@ public final class FileReclaimer {
     /// Holds the unmerged segments of a dozen hot replicas.
     private static final int MAX_RETAINED_LOG_FILE_COUNT = 64;
 
+    /// While a filling disk accepts all loads, it copies at most this many bytes to free one.
+    private static final int MAX_WRITE_AMPLIFICATION = 15;
+
     private final StorageDisk disk;
     private final SegmentStore segmentStore;
     private final ReplicaStore replicas;
@@ -45,6 +48,7 @@ public final class FileReclaimer {
     private final RowsetVerifier verifier;
     private final Duration reclaimDelay;
     private final IdleDetector appends;
+    private Set<DataFile> previousFiles = Set.of();
     private boolean running;
 
     public FileReclaimer(
@@ -71,6 +75,7 @@ public final class FileReclaimer {
             return;
         }
         running = true;
+        previousFiles = files;
         List<Relocation> relocations = planRelocations(files);
         List<StoredSegment> sources = relocations.stream()
                 .flatMap(relocation -> relocation.segments().stream())
@@ -92,9 +97,13 @@ public final class FileReclaimer {
                 });
     }
 
+    /// A copy takes space until a checkpoint has released its source. Only one file at a time may use the reserve for
+    /// that, because loads stop meanwhile.
     private Set<DataFile> selectFiles() {
         Set<DataFile> files = new LinkedHashSet<>();
         long remainingBytes = Math.min(MAX_PASS_BYTES, disk.getMonitor().getUsableBytes() / 2);
+        long spareBytes = disk.getMonitor().estimateBytesAboveReserve();
+        boolean mayUseReserve = previousFiles.stream().noneMatch(this::awaitsRelease);
         List<DataFile> candidates = listCandidates();
         List<DataFile> retainedFiles = selectRetainedLogFiles(candidates);
         for (DataFile file : candidates) {
@@ -102,17 +111,23 @@ public final class FileReclaimer {
                 disk.getDirectory().sealSharedFile(file);
                 if (file.getLiveBytes() > 0
                         && remainingBytes > 0
+                        && (file.getLiveBytes() <= spareBytes || (mayUseReserve && files.isEmpty()))
                         && file.getLiveBytes() < disk.getMonitor().getUsableBytes()) {
                     files.add(file);
                     remainingBytes -= file.getLiveBytes();
+                    spareBytes -= file.getLiveBytes();
                 }
             }
         }
         return files;
     }
 
-    /// The leader counts unused bytes as free space, so a filling disk must free all of them. The sparsest files go
-    /// first, because they take the least copying.
+    private boolean awaitsRelease(DataFile file) {
+        return file.isUnused() && disk.getFileTable().containsFile(file);
+    }
+
+    /// The leader counts unused bytes as free space, so a filling disk must free all of them once loads need them. The
+    /// sparsest files go first, because they take the least copying.
     private List<DataFile> listCandidates() {
         List<DataFile> activeFiles = disk.getFileTable().listActiveFiles();
         if (disk.getMonitor().hasSpaceForHistory()) {
@@ -153,10 +168,17 @@ public final class FileReclaimer {
 
         return file.hasSyncFailed()
                 || file.isPurged()
-                || ((file.isReclaimable()
-                                || (hasUnusedBytes(file) && !disk.getMonitor().hasSpaceForHistory()))
+                || ((file.isReclaimable() || needsUnusedBytes(file))
                         && !retainedFiles.contains(file)
                         && file.getTimeSinceLastWrite().compareTo(reclaimDelay) >= 0);
+    }
+
+    private boolean needsUnusedBytes(DataFile file) {
+        long unusedBytes = file.getSizeBytes() - file.getLiveBytes();
+        return unusedBytes > 0
+                && !disk.getMonitor().hasSpaceForHistory()
+                && (unusedBytes * MAX_WRITE_AMPLIFICATION >= file.getLiveBytes()
+                        || !disk.getMonitor().hasSpaceForFileLoads());
     }
 
     private List<Relocation> planRelocations(Set<DataFile> files) {

@@ -249,6 +249,12 @@ public final class DataFile {
         }
     }
 
+    /// Frees the bytes from `newSizeBytes` on, which no segment has ever used. Nothing may write to the file any more.
+    public void truncateTo(long newSizeBytes) throws IOException {
+        directory.handles.accessFile(this, file -> file.truncate(newSizeBytes));
+        directory.getFileTable().addFileBytes(newSizeBytes - SIZE_BYTES.getAndSet(this, newSizeBytes));
+    }
+
     private void recordWrite(long offset, int length) {
         long previousSizeBytes = SIZE_BYTES.getAndAccumulate(this, offset + length, Math::max);
         directory.getFileTable().addFileBytes(Math.max(0, offset + length - previousSizeBytes));

@@ -77,9 +77,23 @@ public final class DiskMonitor {
         return space.usableBytes() >= getReserveBytes();
     }
 
+    /// Returns the bytes that can be written before loads stop, allowing for the writes since the last measurement.
+    public long estimateBytesAboveReserve() {
+        return space.usableBytes() - Math.max(0, fileTable.getFileBytes() - space.fileBytes()) - getReserveBytes();
+    }
+
+    /// Returns whether `sizeBytes` are too few to be worth freeing now.
+    public boolean allowsUnusedBytes(long sizeBytes) {
+        return hasSpaceForHistory() && sizeBytes <= getReserveBytes() / 2;
+    }
+
     /// File loads stop at twice the reserve, so that they never take the last space of pushes.
+    public boolean hasSpaceForFileLoads() {
+        return space.usableBytes() >= 2 * getReserveBytes();
+    }
+
     public void checkSpaceForFileLoads() {
-        if (space.usableBytes() < 2 * getReserveBytes()) {
+        if (!hasSpaceForFileLoads()) {
             throw new CinderException(
                     ErrorCode.DISK_FULL,
                     "The disk is too full for file loads, which need twice the reserve: " + describeSpace());

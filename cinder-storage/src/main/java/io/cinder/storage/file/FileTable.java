@@ -36,10 +36,10 @@ public final class FileTable {
         return Optional.ofNullable(files.lowerEntry(fileNumber)).map(Map.Entry::getValue);
     }
 
-    /// Returns a segment, unless its file is missing or too short.
+    /// Returns a segment, unless its file is unknown or too short.
     public Optional<StoredSegment> findSegment(long fileNumber, long fileOffset, long sizeBytes, long fingerprint) {
         return Optional.ofNullable(files.get(fileNumber))
-                .filter(file -> fileOffset + sizeBytes <= file.getSizeBytes())
+                .filter(file -> file.isMissing() || fileOffset + sizeBytes <= file.getSizeBytes())
                 .map(file -> StoredSegment.ofCheckpointEntry(file, fileOffset, sizeBytes, fingerprint));
     }
 
@@ -76,7 +76,7 @@ public final class FileTable {
         return taken;
     }
 
-    boolean containsFile(DataFile file) {
+    public boolean containsFile(DataFile file) {
         return files.containsKey(file.getNumber());
     }
 

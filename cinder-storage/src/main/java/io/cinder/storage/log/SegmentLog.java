@@ -37,6 +37,7 @@ public final class SegmentLog {
     private final FileConfig config;
 
     private final LogFilePool pool;
+    private final LogTruncator truncator;
     private final Deque<Append> queue = new ArrayDeque<>();
     private final Deque<DataFile> cachedFiles = new ArrayDeque<>();
 
@@ -66,6 +67,7 @@ public final class SegmentLog {
         this.cacheMemory = environment.memory().getPool(MemoryShare.LOG_CACHE).openReservation("cached log files");
         this.queueMemory = queuePool.openReservation("queued appends");
         this.pool = new LogFilePool(environment, directory, config);
+        this.truncator = new LogTruncator(environment, diskMonitor);
     }
 
     /// Returns the segments that were logged from `start` on, after making them durable. It blocks.
@@ -128,11 +130,16 @@ public final class SegmentLog {
             // An unused file has no reader, so its array can be overwritten. That of an evicted file cannot.
             spareContents.push(file.removeCachedContents());
         }
-        return pool.offerFile(file);
+        truncator.removeFile(file);
+        return diskMonitor.hasSpaceForHistory() && pool.offerFile(file);
     }
 
     public void releaseIdleFiles() {
         pool.releaseIdleFiles();
+        if (!diskMonitor.hasSpaceForHistory()) {
+            pool.releaseRecycledFiles();
+        }
+        truncator.truncateFilesIfNeeded();
     }
 
     /// Completes once no file that has been offered for reuse can be used again.
@@ -246,6 +253,8 @@ public final class SegmentLog {
 
     private void sealActiveFile() {
         if (activeFile != null) {
+            truncator.addSealedFile(
+                    activeFile.logFile().file(), activeFile.contents().position());
             activeFile.logFile().lease().close();
             activeFile = null;
         }
