@@ -75,10 +75,15 @@ public final class SimulatedProcess {
     /// Makes new tasks on a disk from [#addDisk] wait, until this is called with false or the process restarts.
     public void setDiskStalled(SimulatedDisk extraDisk, boolean stalled) {
         if (stalled) {
-            getDiskWorkers(extraDisk).stallTasks(EnumSet.allOf(WorkClass.class));
+            stallDiskWorkers(extraDisk, EnumSet.allOf(WorkClass.class));
         } else {
             getDiskWorkers(extraDisk).resumeTasks();
         }
+    }
+
+    /// Like [#setDiskStalled], for the tasks of `workClasses` only.
+    public void stallDiskWorkers(SimulatedDisk extraDisk, Set<WorkClass> workClasses) {
+        getDiskWorkers(extraDisk).stallTasks(workClasses);
     }
 
     public Environment getEnvironment() {

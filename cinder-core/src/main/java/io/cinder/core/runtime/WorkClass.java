@@ -8,6 +8,10 @@ public enum WorkClass {
     LOAD,
     /// The same for large pushes while others like them wait for admission. It yields to all but `BULK`.
     BACKLOG,
+    /// Like `LOAD`, for tasks that use a disk, and so hang with it.
+    DISK_LOAD,
+    /// Like `BACKLOG`, for such tasks.
+    DISK_BACKLOG,
     /// Scans, and the repair reads on which a query waits.
     QUERY,
     /// Compaction, scrub and checkpoints.

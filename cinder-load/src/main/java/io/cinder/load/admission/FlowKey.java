@@ -3,7 +3,17 @@ package io.cinder.load.admission;
 import java.util.OptionalLong;
 
 /// Identifies the loads that queue behind each other. Loads with different keys share the node fairly.
-public record FlowKey(String userName, String databaseName, String tableName, SizeClass sizeClass) {
+///
+/// @param isSpooled whether the loads store their bodies on a disk, which can hang
+public record FlowKey(String userName, String databaseName, String tableName, SizeClass sizeClass, boolean isSpooled) {
+    public FlowKey(String userName, String databaseName, String tableName, SizeClass sizeClass) {
+        this(userName, databaseName, tableName, sizeClass, /* isSpooled= */ false);
+    }
+
+    public FlowKey toSpooled() {
+        return new FlowKey(userName, databaseName, tableName, sizeClass, /* isSpooled= */ true);
+    }
+
     public enum SizeClass {
         SMALL,
         MEDIUM,

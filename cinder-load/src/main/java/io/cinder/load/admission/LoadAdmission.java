@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A flow of large loads with a standing queue is a *backlog*. Its clients wait anyway, so all backlogs together get
 /// only the chunks that their workers can take. More would queue wherever other requests must pass too.
+///
+/// The grants of spooled flows end only while the disk works. So they get a quarter of the capacity together, and do
+/// not count against the backlogs of other flows.
 public final class LoadAdmission {
     private static final int INITIAL_WINDOW_CHUNK_COUNT = 4;
 
@@ -48,6 +51,7 @@ public final class LoadAdmission {
     private final AtomicLong waitingCount = new AtomicLong();
 
     private long usedBytes;
+    private long spooledGrantedBytes;
     private long ticketCount;
     private boolean hasBacklog;
     private boolean isDispatchScheduled;
@@ -102,19 +106,23 @@ public final class LoadAdmission {
     private @Nullable Flow selectFlow() {
         int largeWaitingCount = 0;
         long backlogGrantedBytes = 0;
+        long spooledBacklogBytes = 0;
         long backlogWriteBytes = 0;
         for (Flow flow : waitingFlows) {
             if (!flow.isSmall() && !flow.newRequests.isEmpty()) {
                 largeWaitingCount += flow.newRequests.size();
                 backlogGrantedBytes += flow.grantedBytes;
+                spooledBacklogBytes += flow.key.isSpooled() ? flow.grantedBytes : 0;
                 backlogWriteBytes += flow.usedBytes - flow.grantedBytes;
             }
         }
         hasBacklog = largeWaitingCount >= (hasBacklog ? 1 : MIN_BACKLOG_LOAD_COUNT);
         Flow selected = null;
         for (Flow flow : waitingFlows) {
+            long competingBytes = backlogGrantedBytes - (flow.key.isSpooled() ? 0 : spooledBacklogBytes);
             boolean hasCapacity = flow.usedBytes < computeShare(flow, backlogWriteBytes)
-                    && (!isBacklog(flow) || backlogGrantedBytes < backlogTaskCount.getAsLong() * chunkBytes);
+                    && (!flow.key.isSpooled() || spooledGrantedBytes < capacityBytes / 4)
+                    && (!isBacklog(flow) || competingBytes < backlogTaskCount.getAsLong() * chunkBytes);
             if (hasCapacity && (selected == null || getUserBytes(flow) < getUserBytes(selected))) {
                 selected = flow;
             }
@@ -187,6 +195,7 @@ public final class LoadAdmission {
             if (!isClosed) {
                 grantedBytes += deltaBytes;
                 flow.grantedBytes += deltaBytes;
+                spooledGrantedBytes += flow.key.isSpooled() ? deltaBytes : 0;
                 addBytes(deltaBytes);
             }
         }

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +57,12 @@ public final class LoadPipeline {
     private record TaskResult(
             StreamReader.Step step, @Nullable EncodedChunk encodedChunk) {}
 
-    private record Task(long index, long reservedBytes, long grantedBytes, CompletableFuture<TaskResult> result) {}
+    private record Task(
+            long index, ReservedPart input, long grantedBytes, TaskQueue.Submission<TaskResult> submission) {
+        CompletableFuture<TaskResult> result() {
+            return submission.result();
+        }
+    }
 
     private final PipelineContext context;
     private final InputQueue input;
@@ -85,7 +91,7 @@ public final class LoadPipeline {
         this.input = input;
         this.options = options;
         this.chunkBytes = context.config().chunkBytes();
-        this.ticket = context.admission().openTicket(flowKey, this::cancel);
+        this.ticket = context.admission().openTicket(isSpooled() ? flowKey.toSpooled() : flowKey, this::cancel);
         this.account = context.memory().openAccount(flowKey, this::cancel);
         this.feeder = new InputFeeder(
                 chunkBytes,
@@ -224,6 +230,17 @@ public final class LoadPipeline {
         }
     }
 
+    private WorkClass selectWorkClass() {
+        if (isSpooled()) {
+            return isBacklog() ? WorkClass.DISK_BACKLOG : WorkClass.DISK_LOAD;
+        }
+        return isBacklog() ? WorkClass.BACKLOG : WorkClass.LOAD;
+    }
+
+    private boolean isSpooled() {
+        return options.format() == InputFormat.PARQUET;
+    }
+
     private boolean hasNextChunk() {
         return hasMoreOutput || feeder.hasPart();
     }
@@ -254,18 +271,19 @@ public final class LoadPipeline {
         account.addBytes(hasMoreOutput ? chunkBytes : 0);
         long taskIndex = startedTaskCount++;
         RowEncoder encoder = target == null ? null : target.encoder();
-        CompletableFuture<TaskResult> taskResult = context.tasks().submitTask(isBacklog(), workspace -> {
+        Function<TaskWorkspace, TaskResult> task = workspace -> {
             long startNanos = context.scheduler().getNanoTime();
             try {
                 return runTask(taskIndex, next.part(), encoder, workspace);
             } finally {
                 taskNanos.addAndGet(context.scheduler().getNanoTime() - startNanos);
             }
-        });
-        tasks.add(new Task(taskIndex, next.reservedBytes(), grantedBytes, taskResult));
+        };
+        TaskQueue.Submission<TaskResult> submission = context.tasks().queueTask(selectWorkClass(), task);
+        tasks.add(new Task(taskIndex, next, grantedBytes, submission));
         grantedBytes = 0;
         hasMoreOutput = false;
-        Futures.addCallback(taskResult, context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
+        Futures.addCallback(submission.result(), context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
     }
 
     /// Runs on a worker.
@@ -307,7 +325,7 @@ public final class LoadPipeline {
     private void consumeResult(Task task) {
         TaskResult taskResult = task.result().join();
         boolean isLast = taskResult.step().isLast();
-        account.addBytes(-task.reservedBytes());
+        account.addBytes(-task.input().reservedBytes());
         ticket.addGrantedBytes(-task.grantedBytes());
         if (target != null && taskResult.encodedChunk() != null) {
             writeChunk(target, taskResult.encodedChunk(), isLast);
@@ -338,22 +356,30 @@ public final class LoadPipeline {
         timer.cancel();
         ticket.close();
         account.close();
+        List<Task> abandonedTasks = isSpooled() ? List.copyOf(tasks) : List.of();
         tasks.clear();
+        // Behind a task that hangs on the disk, they would keep their input outside any budget.
+        for (Task task : abandonedTasks) {
+            if (task.submission().cancelIfWaiting()) {
+                task.input().part().release();
+            }
+        }
     }
 
     private void closeInput() {
         feeder.close();
-        if (startedTaskCount == 0 || !(options.needsDecoding() || options.format() == InputFormat.PARQUET)) {
+        if (startedTaskCount == 0 || !(options.needsDecoding() || isSpooled())) {
             return;
         }
         // Running tasks may still use the reader, and closing a spool file blocks.
         Futures.addCallback(
                 Futures.allOf(tasks.stream().map(Task::result).toList())
                         .handle((_, _) -> reader)
-                        .thenCompose(_ -> context.workers().submit(WorkClass.LOAD, () -> {
-                            reader.close();
-                            return reader;
-                        })),
+                        .thenCompose(_ -> context.workers()
+                                .submit(reader.hasSpoolFile() ? WorkClass.DISK_LOAD : WorkClass.LOAD, () -> {
+                                    reader.close();
+                                    return reader;
+                                })),
                 context.scheduler(),
                 _ -> {},
                 failure -> LOG.warn("Cannot close the input of a load", failure));

@@ -64,6 +64,10 @@ final class StreamReader implements Closeable {
         }
     }
 
+    boolean hasSpoolFile() {
+        return spool != null;
+    }
+
     InputSummary getSummary() {
         return new InputSummary(hasher.getFingerprint(), inputBytes);
     }

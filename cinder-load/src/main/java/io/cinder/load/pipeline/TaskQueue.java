@@ -1,5 +1,7 @@
 package io.cinder.load.pipeline;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
@@ -8,17 +10,33 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /// Limits the running tasks of loads, because each needs a [TaskWorkspace]. It belongs to the event loop.
 ///
-/// Tasks of a backlog get a quarter of the workspaces, so that another task seldom waits for one.
+/// Tasks of a backlog get a quarter of the workspaces, so that another task seldom waits for one. Tasks that use the
+/// disk get half, so that the others go on while it hangs.
 final class TaskQueue {
     /// The size of a workspace, in chunks.
     static final int WORKSPACE_CHUNK_COUNT = 7;
+
+    /// Of two classes with one priority, that with the lower limit is first, so that neither starves.
+    private static final List<WorkClass> START_ORDER =
+            List.of(WorkClass.DISK_LOAD, WorkClass.LOAD, WorkClass.DISK_BACKLOG, WorkClass.BACKLOG);
+
+    record Submission<T>(CompletableFuture<T> result, BooleanSupplier removal) {
+        /// Cancels the task and returns true, unless it has started.
+        boolean cancelIfWaiting() {
+            return removal.getAsBoolean() && result.cancel(false);
+        }
+    }
 
     private final Scheduler scheduler;
     private final WorkspacePool workspaces;
@@ -26,11 +44,9 @@ final class TaskQueue {
     private final MemoryReservation reservation;
     private final long workspaceBytes;
     private final long maxRunningCount;
-    private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final Queue<Runnable> backlogTasks = new ArrayDeque<>();
+    private final Map<WorkClass, Queue<Runnable>> queues = new EnumMap<>(WorkClass.class);
+    private final Multiset<WorkClass> runningTasks = EnumMultiset.create(WorkClass.class);
     private final ReentrantLock overdraftLock = new ReentrantLock(/* fair= */ true);
-    private int runningCount;
-    private int runningBacklogCount;
 
     TaskQueue(Environment environment, PipelineConfig config) {
         scheduler = environment.scheduler();
@@ -49,24 +65,27 @@ final class TaskQueue {
     }
 
     <T> CompletableFuture<T> submitTask(boolean isBacklog, Function<TaskWorkspace, T> task) {
+        return queueTask(isBacklog ? WorkClass.BACKLOG : WorkClass.LOAD, task).result();
+    }
+
+    <T> Submission<T> queueTask(WorkClass workClass, Function<TaskWorkspace, T> task) {
         var result = new CompletableFuture<T>();
-        (isBacklog ? backlogTasks : tasks).add(() -> {
-            addRunningTasks(isBacklog, 1);
+        Runnable start = () -> {
+            addRunningTasks(workClass, 1);
             Futures.addCallback(
                     workspaces
-                            .submitTask(
-                                    isBacklog ? WorkClass.BACKLOG : WorkClass.LOAD,
-                                    workspace -> runTask(task, workspace))
+                            .submitTask(workClass, workspace -> runTask(task, workspace))
                             .whenComplete((_, _) -> {
-                                addRunningTasks(isBacklog, -1);
+                                addRunningTasks(workClass, -1);
                                 startTasks();
                             }),
                     scheduler,
                     result::complete,
                     result::completeExceptionally);
-        });
+        };
+        getQueue(workClass).add(start);
         startTasks();
-        return result;
+        return new Submission<>(result, () -> getQueue(workClass).remove(start));
     }
 
     private <T> T runTask(Function<TaskWorkspace, T> task, TaskWorkspace workspace) {
@@ -77,19 +96,29 @@ final class TaskQueue {
     }
 
     private void startTasks() {
-        while (runningCount < maxRunningCount && !tasks.isEmpty()) {
-            tasks.remove().run();
-        }
-        while (runningCount < maxRunningCount
-                && runningBacklogCount < getMaxBacklogCount()
-                && !backlogTasks.isEmpty()) {
-            backlogTasks.remove().run();
+        for (WorkClass workClass : START_ORDER) {
+            Queue<Runnable> queue = getQueue(workClass);
+            while (!queue.isEmpty() && hasFreeWorkspace(workClass)) {
+                queue.remove().run();
+            }
         }
     }
 
-    private void addRunningTasks(boolean isBacklog, int deltaCount) {
-        runningCount += deltaCount;
-        runningBacklogCount += isBacklog ? deltaCount : 0;
+    private Queue<Runnable> getQueue(WorkClass workClass) {
+        return queues.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
+    }
+
+    private boolean hasFreeWorkspace(WorkClass workClass) {
+        boolean isBacklog = workClass == WorkClass.BACKLOG || workClass == WorkClass.DISK_BACKLOG;
+        boolean usesDisk = workClass == WorkClass.DISK_LOAD || workClass == WorkClass.DISK_BACKLOG;
+        int diskTaskCount = runningTasks.count(WorkClass.DISK_LOAD) + runningTasks.count(WorkClass.DISK_BACKLOG);
+        return runningTasks.size() < maxRunningCount
+                && (!isBacklog || runningTasks.count(workClass) < getMaxBacklogCount())
+                && (!usesDisk || diskTaskCount < maxRunningCount / 2);
+    }
+
+    private void addRunningTasks(WorkClass workClass, int deltaCount) {
+        runningTasks.setCount(workClass, runningTasks.count(workClass) + deltaCount);
         reservation.forceAddBytes(deltaCount * workspaceBytes);
     }
 }

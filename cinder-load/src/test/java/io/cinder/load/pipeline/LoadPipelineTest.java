@@ -3,11 +3,14 @@ package io.cinder.load.pipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
+import io.cinder.core.runtime.Disk;
+import io.cinder.core.runtime.Environment;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
@@ -58,6 +61,7 @@ class LoadPipelineTest {
     private final class Load {
         final SimulatedUpload upload;
         final RowCounters counters;
+        final LoadPipeline pipeline;
         final List<EncodedSegment> segments = new ArrayList<>();
         final List<Boolean> lastFlags = new ArrayList<>();
         final CompletableFuture<InputSummary> result;
@@ -69,7 +73,7 @@ class LoadPipelineTest {
         Load(byte[] body, Map<String, String> options, double maxFilterRatio) {
             upload = new SimulatedUpload(simulation, process.getEnvironment().scheduler(), body);
             counters = new RowCounters(maxFilterRatio);
-            LoadPipeline pipeline =
+            pipeline =
                     pipelines.createPipeline(FLOW, upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
             result = pipeline.start(() -> pipeline.startParsing(table, Instant.EPOCH, counters, (written, isLast) -> {
                 segments.addAll(written);
@@ -84,6 +88,10 @@ class LoadPipelineTest {
             assertThat(TestRows.readSortedIds(segments))
                     .isEqualTo(LongStream.range(0, rowCount).toArray());
             assertThat(lastFlags).containsOnlyOnce(true).endsWith(true);
+        }
+
+        void cancel() {
+            pipeline.cancel(new CinderException(ErrorCode.TIMEOUT, "The client has disconnected"));
         }
 
         CinderException awaitFailure() {
@@ -292,6 +300,33 @@ class LoadPipelineTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadsTextWhileSpoolFilesHang(boolean cancelsSpooledLoads) {
+        Environment environment = process.getEnvironment();
+        Disk hangingDisk = Reflection.newProxy(Disk.class, (_, method, arguments) -> {
+            process.blockCurrentThread(Duration.ofSeconds(20));
+            return method.invoke(environment.disk(), arguments);
+        });
+        pipelines =
+                createFactory(environment.withDisk(hangingDisk, environment.workers()), CHUNK_BYTES, Long.MAX_VALUE);
+        for (int index = 0; index < 20; index++) {
+            var spooled = new Load(new byte[2 * CHUNK_BYTES], Map.of("format", "parquet"), 0);
+            simulation.runFor(Duration.ofMillis(100));
+            if (cancelsSpooledLoads) {
+                spooled.cancel();
+            }
+        }
+
+        var text = new Load(TestRows.createCsv(20_000));
+        simulation.runUntil(text.result::isDone, Duration.ofMillis(900));
+
+        text.assertLoadsAllRows(20_000);
+        loads.forEach(Load::cancel);
+        assertThat(loads).allMatch(load -> load.upload.getUnreleasedFragmentCount() == 0);
+        simulation.runFor(Duration.ofMinutes(2));
+    }
+
     private Load startSparseLoad() {
         pipelines = new PipelineFactory(
                 process.getEnvironment(), PipelineConfig.forMachine(512 << 20, 8), new PrometheusRegistry());
@@ -320,6 +355,10 @@ class LoadPipelineTest {
     }
 
     private PipelineFactory createFactory(int chunkBytes, long maxInputBytes) {
+        return createFactory(process.getEnvironment(), chunkBytes, maxInputBytes);
+    }
+
+    private static PipelineFactory createFactory(Environment environment, int chunkBytes, long maxInputBytes) {
         var config = new PipelineConfig(
                 chunkBytes,
                 BUDGET_BYTES / 8,
@@ -328,6 +367,6 @@ class LoadPipelineTest {
                 Duration.ofSeconds(3),
                 Duration.ofMillis(100),
                 maxInputBytes);
-        return new PipelineFactory(process.getEnvironment(), config, new PrometheusRegistry());
+        return new PipelineFactory(environment, config, new PrometheusRegistry());
     }
 }

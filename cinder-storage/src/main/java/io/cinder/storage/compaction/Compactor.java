@@ -72,10 +72,20 @@ public final class Compactor {
     private final MemoryPool memoryPool;
     private final MergeListener listener;
     private final PeerClaims peerClaims;
+
+    /// The limit of one disk.
     private final int maxRunningCount;
+
+    /// Exceeds the limit of one disk if there are several, so that a slow one cannot stop the merges of the others.
+    private final int maxTotalCount;
+
+    private final int maxTotalLargeCount;
+
     /// The replicas that receive loads or need a merge. Others cost nothing here.
     private final Map<Replica, Candidate> candidates = new LinkedHashMap<>();
-    private final LinkedHashSet<Candidate> queue = new LinkedHashSet<>();
+
+    /// By disk index.
+    private final List<DiskQueue> queues;
 
     private boolean enabled;
     private boolean dispatchScheduled;
@@ -105,6 +115,10 @@ public final class Compactor {
                 config.memoryBytes() / MIN_MERGE_MEMORY_BYTES,
                 1,
                 environment.workers().getParallelism(WorkClass.BACKGROUND));
+        boolean hasSeveralDisks = segmentStore.hasSeveralDisks();
+        this.maxTotalCount = maxRunningCount + (hasSeveralDisks ? Math.min(2, maxRunningCount) : 0);
+        this.maxTotalLargeCount = getMaxLargeCount() + (hasSeveralDisks ? 1 : 0);
+        this.queues = segmentStore.getDisks().stream().map(_ -> new DiskQueue()).toList();
         replicas.addListener(this::handleReplicaChange);
     }
 
@@ -182,7 +196,8 @@ public final class Compactor {
     public void startDueMerges() {
         long nowNanos = environment.scheduler().getNanoTime();
         candidates.values().removeIf(candidate -> candidate.loads.isExpired(nowNanos) && isSettled(candidate));
-        queue.addAll(Collections2.filter(candidates.values(), candidate -> !isSettled(candidate)));
+        Collections2.filter(candidates.values(), candidate -> !isSettled(candidate))
+                .forEach(this::queueCandidate);
         dispatchMerges();
     }
 
@@ -202,7 +217,7 @@ public final class Compactor {
             candidate.loads.recordWrite(nowNanos);
         }
         if (replica.getSegmentCount() > staggerLimit(config.activeSegmentCount(), replica)
-                && queue.add(candidate)
+                && queueCandidate(candidate)
                 && !dispatchScheduled) {
             // The rest of a batch of publish events is applied first, which widens the merge.
             dispatchScheduled = true;
@@ -213,12 +228,34 @@ public final class Compactor {
         }
     }
 
+    /// Returns false if it was queued already.
+    private boolean queueCandidate(Candidate candidate) {
+        return queues.get(candidate.replica.selectDisk().getIndex()).candidates.add(candidate);
+    }
+
+    /// Returns the least busy disk that has a candidate and may start a merge.
+    private @Nullable DiskQueue selectQueue() {
+        DiskQueue selected = null;
+        for (DiskQueue queue : queues) {
+            if (!queue.candidates.isEmpty()
+                    && queue.runningCount < (selected == null ? maxRunningCount : selected.runningCount)) {
+                selected = queue;
+            }
+        }
+        return enabled && runningCount < maxTotalCount ? selected : null;
+    }
+
+    /// Large merges leave a worker free for those of tiny loads, which reach the segment limit sooner.
+    private int getMaxLargeCount() {
+        return Math.max(1, maxRunningCount - 1);
+    }
+
     private void dispatchMerges() {
-        while (enabled && runningCount < maxRunningCount && !queue.isEmpty()) {
-            Candidate candidate = queue.removeFirst();
+        for (DiskQueue queue = selectQueue(); queue != null; queue = selectQueue()) {
+            Candidate candidate = queue.candidates.removeFirst();
             StorageDisk disk = candidate.replica.selectDisk();
-            // Large merges leave a worker free for those of tiny loads, which reach the segment limit sooner.
-            boolean allowsLarge = runningLargeCount < Math.max(1, maxRunningCount - 1);
+            boolean allowsLarge =
+                    queue.runningLargeCount < getMaxLargeCount() && runningLargeCount < maxTotalLargeCount;
             long limitBytes = Math.min(
                     disk.getMonitor().getUsableBytes(), allowsLarge ? Long.MAX_VALUE : config.largeSegmentBytes());
             List<Rowset> inputs = selectInputs(candidate, limitBytes);
@@ -226,8 +263,8 @@ public final class Compactor {
             boolean large = inputBytes >= config.largeSegmentBytes();
             if (!inputs.isEmpty() && inputBytes < limitBytes) {
                 VersionSet versions = VersionSet.unionOf(Lists.transform(inputs, Rowset::getVersions));
-                startMerge(new Merge(candidate, inputs, versions, large, disk.createWriter()));
-                queue.add(candidate);
+                startMerge(new Merge(queue, candidate, inputs, versions, large, disk.createWriter()));
+                queueCandidate(candidate);
             }
         }
     }
@@ -326,7 +363,7 @@ public final class Compactor {
     /// Returns the input bytes that one merge may hold. While memory is scarce, merges are narrower but still run.
     private long reserveInputBytes(MemoryReservation memory, long inputBytes) {
         long neededBytes = MergePlanner.INPUT_COPY_COUNT * Math.min(inputBytes, config.memoryBytes());
-        return memory.addAvailableBytes(memoryPool.getGuaranteedBytes() / maxRunningCount, neededBytes)
+        return memory.addAvailableBytes(memoryPool.getGuaranteedBytes() / maxTotalCount, neededBytes)
                 / MergePlanner.INPUT_COPY_COUNT;
     }
 
@@ -334,14 +371,22 @@ public final class Compactor {
         merge.writer().close();
         merge.inputs().forEach(merge.candidate().mergingRowsets::remove);
         addRunningMerge(merge, -1);
-        queue.add(merge.candidate());
+        queueCandidate(merge.candidate());
         dispatchMerges();
     }
 
     private void addRunningMerge(Merge merge, int delta) {
         runningCount += delta;
         runningLargeCount += merge.large() ? delta : 0;
+        merge.queue().runningCount += delta;
+        merge.queue().runningLargeCount += merge.large() ? delta : 0;
         merge.candidate().runningCount += delta;
+    }
+
+    private static final class DiskQueue {
+        final LinkedHashSet<Candidate> candidates = new LinkedHashSet<>();
+        int runningCount;
+        int runningLargeCount;
     }
 
     private static final class Candidate {
@@ -361,7 +406,12 @@ public final class Compactor {
     }
 
     private record Merge(
-            Candidate candidate, List<Rowset> inputs, VersionSet versions, boolean large, SegmentFileWriter writer) {}
+            DiskQueue queue,
+            Candidate candidate,
+            List<Rowset> inputs,
+            VersionSet versions,
+            boolean large,
+            SegmentFileWriter writer) {}
 
     private record MergeResult(
             Rowset rowset, long rowCount, @Nullable ByteBuffer segmentBytes) {}

@@ -191,6 +191,10 @@ public final class DataFile {
         cachedContents = contents;
     }
 
+    public boolean isCached() {
+        return cachedContents != null;
+    }
+
     /// Serves reads from the disk again, and returns the array, which running reads may still use.
     public byte[] removeCachedContents() {
         byte[] contents = requireNonNull(cachedContents);

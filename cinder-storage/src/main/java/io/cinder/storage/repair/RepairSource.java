@@ -157,8 +157,11 @@ public final class RepairSource {
                 totalBytes += segment.stored().getSizeBytes();
             }
         }
+        // Cached segments must not wait behind the tasks of a hanging disk.
+        boolean isCached =
+                segments.stream().allMatch(segment -> segment.stored().getFile().isCached());
         return segmentStore.readEntries(
-                WorkClass.LOAD,
+                isCached ? WorkClass.LOAD : WorkClass.DISK_LOAD,
                 segments,
                 () -> new FetchPendingSegments.Response(
                         segments.stream().map(this::readPendingSegment).toList()));

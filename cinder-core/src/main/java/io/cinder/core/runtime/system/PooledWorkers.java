@@ -96,7 +96,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
-        if (workClass == WorkClass.LOAD || workClass == WorkClass.QUERY) {
+        if (workClass == WorkClass.LOAD || workClass == WorkClass.DISK_LOAD || workClass == WorkClass.QUERY) {
             bulkPacer.recordClientTask();
             backlogPacer.recordClientTask();
         }
@@ -104,7 +104,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         requireNonNull(pools.get(workClass)).execute(() -> {
             try (var running = new RunningTask(workClass)) {
                 T value = ScopedValue.where(CURRENT_TASK, running).call(task::call);
-                if (workClass == WorkClass.BACKLOG) {
+                if (workClass == WorkClass.BACKLOG || workClass == WorkClass.DISK_BACKLOG) {
                     paceStep(backlogPacer);
                 }
                 scheduler.execute(() -> result.complete(value));
@@ -123,9 +123,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     public int getParallelism(WorkClass workClass) {
         return switch (workClass) {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
-            case LOAD, QUERY -> Math.max(2, processorCount);
+            case LOAD, DISK_LOAD, QUERY -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
-            case BACKLOG, BACKGROUND, COPY, BULK, BULK_IO -> Math.max(2, processorCount / 2);
+            case BACKLOG, DISK_BACKLOG, BACKGROUND, COPY, BULK, BULK_IO -> Math.max(2, processorCount / 2);
         };
     }
 
@@ -197,9 +197,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
-            case LOG_IO, LOAD -> 0;
+            case LOG_IO, LOAD, DISK_LOAD -> 0;
             case QUERY, BACKGROUND, COPY, BULK_IO -> SCAN_NICE_INCREMENT;
-            case BACKLOG, BULK -> BULK_NICE_INCREMENT;
+            case BACKLOG, DISK_BACKLOG, BULK -> BULK_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
             return threads;

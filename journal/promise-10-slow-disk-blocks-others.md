@@ -1,0 +1,17 @@
+# PROMISE-10: one slow or hanging disk blocked its node's other pushes and merges
+
+- **Found by** independent tests of storage and of the known issues, run by a model.
+- **Symptom.** After four Parquet pushes to a node with a hanging disk, a CSV push got no response. With reads of 1 s on one
+  disk, pushes to a table on another failed with "compaction is behind".
+- **Cause.** Spool files blocked the threads, workspaces and admission grants of all pushes. So could a peer's fetch of pending
+  segments. The merges of one disk could take all slots of the node.
+- **Fix.** Load tasks that use a disk have their own threads, half of the workspaces, their own flows and a quarter of the
+  grants. A cancelled Parquet load withdraws its waiting tasks. Each disk has its own merge queue and limit, and a node with several
+  has two slots more than one disk can take.
+- **Rejected.** A full set of merge slots per disk: their memory would grow with the number of disks.
+- **Failed attempt.** Withdrawing the tasks of cancelled text loads too changed the schedule of `OverloadScenarioTest`. Its
+  last window, in which the burst drains, fell from 0.86 to just under the limit of 0.85. Those tasks cannot hang, so they stay.
+- **Tests.** `LoadPipelineTest.loadsTextWhileSpoolFilesHang`, `SeveralDisksTest.mergesOnOtherDisksWhileMergesOfOneDiskHang`.
+- **Cost.** With a small heap, Parquet pushes run half as many tasks at once. Merges are narrower while memory is scarce.
+- **Unchanged.** Parquet pushes wait for the disk of their spool files. The slots of repairs and backups are shared by all
+  disks, and two slow disks can still take all merge slots.
