@@ -8,8 +8,23 @@
 
 **Fix.** Each poll checks the node's membership, and the time between steps has a description too.
 
-**Open.** A purge starts again whenever a node restarts, so it does not finish during a rolling restart.
-
 **Test.** `PurgeFaultTest.finishesWhenTheAbsentNodeIsDropped`.
 
 **Cost.** None.
+
+## Second part: a purge did not finish while nodes kept restarting
+
+**Cause.** A restarted node may have an old disk, so each restart voided all passes. The deletion of rejected rows also failed
+at once if a node was absent.
+
+**Fix.** Checkpoints store the passes that the node has finished since its last erasure (`FinishedPasses`), and the writer's
+incarnation. If every disk has the previous pass from the previous incarnation, the purge accepts the new incarnation and goes
+on. The deletion of rejected rows waits for absent nodes.
+
+**Rejected.** Storing only the pass: an incarnation in between could have run on an old disk, and sent removed rows to its peers.
+
+**Tests.** `PurgeFaultTest.finishesWhileNodesKeepRestarting` and
+`PurgeInTransitTest.continuesPreviousPassOnlyIfNoIncarnationHadAnOldDisk`.
+
+**Cost.** One checkpoint per pass, and up to 64 pass IDs in each. Each node must stay up for one pass, and the node of the
+statement for all of them. A restart of a node of release 0.2.0 still voids the passes.

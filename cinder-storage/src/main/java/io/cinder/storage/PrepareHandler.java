@@ -109,10 +109,8 @@ final class PrepareHandler {
         Set<TabletId> tabletIds = new LinkedHashSet<>();
         for (Prepare.PendingSegment segment : request.segments()) {
             Replica replica = replicas.findReplica(segment.tabletId());
-            if (replica != null
-                    && (compactor.isOverLimit(replica)
-                            || replicas.getPurgeFence()
-                                    .hasPurgedTransaction(replica.getTableId(), request.transactionId()))) {
+            if ((replica != null && compactor.isOverLimit(replica))
+                    || replicas.isPurgedPart(new PartId(request.transactionId(), segment.tabletId()))) {
                 tabletIds.add(segment.tabletId());
             }
         }

@@ -97,7 +97,13 @@ public final class StorageService {
         peers = new PeerClient(context);
         subscriber = new PublishSubscriber(context, replicas, pending);
         checkpointer = new Checkpointer(
-                segments, replicas, pending, epoch, config.checkpointInterval(), subscriber::getAppliedIndex);
+                segments,
+                replicas,
+                pending,
+                context.incarnation(),
+                epoch,
+                config.checkpointInterval(),
+                subscriber::getAppliedIndex);
         disks = new DiskStartup(context, segments, replicas, pending, checkpointer);
         var mergeExchange = new MergeExchange(context, replicas, peers, config.repair());
         compactor = new Compactor(

@@ -215,7 +215,10 @@ final class FakeCoordinator {
             throw new CinderException(ErrorCode.IDENTITY_MISMATCH, "The disk belongs to another cluster");
         }
         var nodeId = new NodeId(Integer.parseInt(request.name().replace("node-", "")));
-        var incarnation = new NodeIncarnation(nodeId, incarnationsByNonce.size() + 1L);
+        long startCount = incarnationsByNonce.values().stream()
+                .filter(earlier -> earlier.nodeId().equals(nodeId))
+                .count();
+        var incarnation = new NodeIncarnation(nodeId, startCount + 1);
         if (incarnationsByNonce.putIfAbsent(request.startNonce(), incarnation) == null) {
             nodes.put(
                     nodeId,

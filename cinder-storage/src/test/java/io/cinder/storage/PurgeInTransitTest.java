@@ -12,17 +12,20 @@ import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transport.Address;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.testkit.Frame;
+import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Purges all rows while some of them are in transit between nodes.
@@ -66,6 +69,38 @@ class PurgeInTransitTest {
         assertThat(cluster.callNode(0, prepare).refusedTabletIds()).containsExactly(StorageCluster.TABLET);
     }
 
+    @Test
+    void discardsLateCopyOfAbortedPart() {
+        StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 100);
+        cluster.prepareLoad(load, 1, 2);
+        delayFramesBetweenNodes(frame -> frame.bytes().length > 400);
+        CompletableFuture<Prepare.Response> copy = cluster.sendPrepare(0, load.createLastPrepare(List.of()));
+        simulation.runUntil(() -> !delayedFrames.isEmpty());
+        cluster.coordinator.abortTransaction(load.transactionId());
+        PollPurgePass request = createPass(1);
+        while (cluster.callNode(0, request).remainingWork() != null) {
+            simulation.runFor(Duration.ofMillis(10));
+        }
+
+        deliverFrames();
+
+        assertThat(simulation.await(copy).confirmedTablets()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void continuesPreviousPassOnlyIfNoIncarnationHadAnOldDisk(boolean usesOldDisk, boolean returnsToNewDisk) {
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        SimulatedDisk.Snapshot oldDisk = disk.takeSnapshot();
+        assertThat(runPass(0)).isTrue();
+        SimulatedDisk.Snapshot newDisk = disk.takeSnapshot();
+
+        restartFirstNode(usesOldDisk ? oldDisk : newDisk);
+        restartFirstNode(returnsToNewDisk ? newDisk : disk.takeSnapshot());
+
+        assertThat(cluster.callNode(0, createPass(0)).continuesPreviousPass()).isEqualTo(!usesOldDisk);
+    }
+
     /// After an earlier purge, peers fetch a merge instead of getting it with the announcement.
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -92,6 +127,14 @@ class PurgeInTransitTest {
                         && delayedFrames.add(frame)));
     }
 
+    private void restartFirstNode(SimulatedDisk.Snapshot snapshot) {
+        cluster.getNode(0).kill();
+        cluster.getNode(0).getDisk().restoreSnapshot(snapshot);
+        cluster.restartNode(0);
+        cluster.getService(0).servePurges((_, _) -> Map.of());
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
     private void deliverFrames() {
         simulation.getNetwork().clearFaults();
         delayedFrames.forEach(simulation.getNetwork()::deliverFrame);
@@ -113,11 +156,15 @@ class PurgeInTransitTest {
         }
     }
 
-    private boolean runPass(int lastTransactionId) {
+    private PollPurgePass createPass(int lastTransactionId) {
         var closedIds = new TransactionSet(new long[] {0, lastTransactionId + 1L});
         var scope = new ReadPurgeScope.Scope(
                 new TableId(1), 0, 1, List.of(new RowRemoval(closedIds, null)), 1, closedIds, List.of(), false);
-        var request = new PollPurgePass(++passId, scope, false, false);
+        return new PollPurgePass(++passId, scope, false, false, passId - 1);
+    }
+
+    private boolean runPass(int lastTransactionId) {
+        PollPurgePass request = createPass(lastTransactionId);
         for (int pollCount = 0; pollCount < 100; pollCount++) {
             if (IntStream.of(ALL_NODES)
                             .filter(nodeIndex ->

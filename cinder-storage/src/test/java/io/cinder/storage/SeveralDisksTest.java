@@ -4,7 +4,9 @@ import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.DiskFile;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.testkit.SimulatedDisk;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -205,6 +208,55 @@ class SeveralDisksTest {
         cluster.commitLoad(load);
 
         assertServesAloneAfterPowerLoss();
+    }
+
+    @Test
+    void mergesOnOtherDisksWhileMergesOfOneDiskHang() {
+        killPeers();
+        node.setDiskStalled(firstDisk, true);
+        StorageCluster.Load probe = cluster.beginLoad(cluster.getTabletIds(), 1, 1);
+        List<TabletId> slowTabletIds = List.copyOf(simulation
+                .await(cluster.sendPrepare(0, probe.createLastPrepare(probe.segments())))
+                .refusedTabletIds());
+        node.setDiskStalled(firstDisk, false);
+        node.stallDiskWorkers(firstDisk, Set.of(WorkClass.BACKGROUND));
+        runLoadsOnFirstNode(slowTabletIds, 20);
+        assertThat(cluster.getStatistics(0).runningCompactionCount()).isEqualTo(2);
+
+        runLoadsOnFirstNode(
+                cluster.getTabletIds().stream()
+                        .filter(id -> !slowTabletIds.contains(id))
+                        .toList(),
+                60);
+
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isLessThan(30);
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
+    void avoidsDiskWhileItHasNoFreeInodes() {
+        killPeers();
+        firstDisk.setHasFreeInodes(false);
+        for (int index = 0; index < 50; index++) {
+            StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 200);
+            cluster.callNode(0, load.createLastPrepare(load.segments()));
+            cluster.coordinator.abortTransaction(load.transactionId());
+        }
+
+        runLoadsOnFirstNode(cluster.getTabletIds(), 60);
+        cluster.assertReadsAreExact(0);
+
+        firstDisk.setHasFreeInodes(true);
+        cluster.waitUntilSettled();
+    }
+
+    private void runLoadsOnFirstNode(List<TabletId> tabletIds, int loadCount) {
+        for (int index = 0; index < loadCount; index++) {
+            StorageCluster.Load load = cluster.beginLoad(tabletIds, 1, 1);
+            cluster.prepareLoad(load, 0);
+            cluster.commitLoad(load);
+            simulation.runFor(Duration.ofMillis(50));
+        }
     }
 
     private void loadAllTablets(int... nodeIndexes) {

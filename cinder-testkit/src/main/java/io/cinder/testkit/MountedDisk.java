@@ -35,6 +35,7 @@ final class MountedDisk implements Disk {
         if (exists(path)) {
             throw new FileAlreadyExistsException(path);
         }
+        device.checkFreeInode();
         var inode = new Inode(false);
         namespace.changeEntry(inode, null, path);
         return new OpenFile(path, inode);

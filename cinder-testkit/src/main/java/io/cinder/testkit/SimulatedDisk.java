@@ -19,6 +19,7 @@ public final class SimulatedDisk {
     private long capacityBytes = 1L << 40;
     private long usedBytes;
     private double errorProbability;
+    private boolean hasFreeInodes = true;
     private long syncCount;
     private Predicate<String> failingSyncFilter = _ -> false;
     private Optional<SimulatedHardware> hardware = Optional.empty();
@@ -59,6 +60,17 @@ public final class SimulatedDisk {
     /// Makes writes fail that would raise [#getUsedBytes] above `capacityBytes`.
     public void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /// Without free inodes, only the creation of files fails.
+    public void setHasFreeInodes(boolean hasFreeInodes) {
+        this.hasFreeInodes = hasFreeInodes;
+    }
+
+    void checkFreeInode() throws IOException {
+        if (!hasFreeInodes) {
+            throw new IOException("No space left on device");
+        }
     }
 
     public long getCapacityBytes() {

@@ -10,7 +10,7 @@ import java.util.List;
 ///
 /// @param barrierIndex follows the erasure. Each disk has a checkpoint from this index on, so one with an earlier
 ///     checkpoint is an old copy, and its node does not serve the table's rows on it.
-/// @param nodes all nodes, as they were before they were checked
+/// @param nodes all nodes, in the incarnations for which their checks hold
 @TypeId(885)
 public record ReleaseRemovals(TableId tableId, long throughIndex, long barrierIndex, List<NodeIncarnation> nodes)
         implements Command<ReleaseRemovals.Response> {

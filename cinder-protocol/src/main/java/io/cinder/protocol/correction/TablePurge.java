@@ -1,6 +1,5 @@
 package io.cinder.protocol.correction;
 
-import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -14,6 +13,7 @@ import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.rpc.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /// Replicas copy merges and repairs from each other, so one that has erased its rows can receive them again. The purge
 /// therefore has erased them only when a pass has found no row on any node, and the next has released the old files and
 /// found none either. The coordinators then release the removals, and erase their conditions.
+///
+/// A node that restarts may have an old disk. The passes start again unless it shows that it continues the last one.
 public final class TablePurge {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -37,6 +39,11 @@ public final class TablePurge {
     private final Scheduler scheduler;
     private final TableId tableId;
     private final Map<String, String> remainingWork = new TreeMap<>();
+
+    /// The incarnations for which the results of the passes hold.
+    private final Map<NodeId, NodeIncarnation> checkedNodes = new TreeMap<>();
+
+    private long previousPassId;
     private volatile String description = BETWEEN_STEPS;
     private volatile boolean isCancelled;
 
@@ -54,9 +61,16 @@ public final class TablePurge {
                 .thenCompose(_ -> readScope())
                 .thenCompose(scope -> replicateRemovals(scope).thenApply(_ -> scope))
                 .thenCompose(scope -> eraseLoadErrors(scope, 0)
-                        .thenCompose(erasureIndex -> runPasses(scope, List.of())
+                        .thenCompose(erasureIndex -> runPasses(scope, /* releasesFiles= */ false)
                                 .thenCompose(releaseIndex -> eraseOnCoordinators(Math.max(erasureIndex, releaseIndex))))
                         .thenApply(_ -> scope.openTransactionIds()));
+    }
+
+    /// Sends an idempotent `request` to every node. It waits for absent nodes until [#cancel].
+    public CompletableFuture<Void> callAllNodes(Request<?> request) {
+        return Futures.allOf(listNodes().stream()
+                .map(peer -> callUntilAnswered(peer.getId(), request))
+                .toList());
     }
 
     /// Any thread may call this.
@@ -124,22 +138,25 @@ public final class TablePurge {
 
     /// Returns a log index at which the removals are released.
     ///
-    /// @param cleanNodes the nodes before the previous pass, if that found no row; otherwise none
-    private CompletableFuture<Long> runPasses(ReadPurgeScope.Scope scope, List<NodeIncarnation> cleanNodes) {
-        List<NodeIncarnation> nodes = Lists.transform(listNodes(), NodeDescriptor::incarnation);
-        boolean releasesFiles = !cleanNodes.isEmpty();
+    /// @param releasesFiles whether the previous pass found no row
+    private CompletableFuture<Long> runPasses(ReadPurgeScope.Scope scope, boolean releasesFiles) {
+        if (!releasesFiles) {
+            checkedNodes.clear();
+            listNodes().forEach(peer -> checkedNodes.put(peer.getId(), peer.incarnation()));
+        }
         return runPass(scope, releasesFiles, /* onlyCheckpoints= */ false)
                 .thenCompose(isClean -> isClean && releasesFiles
-                        ? releaseRemovals(scope, cleanNodes)
-                        : waitForNextPoll().thenCompose(_ -> runPasses(scope, isClean ? nodes : List.of())));
+                        ? releaseRemovals(scope, List.of())
+                        : waitForNextPoll().thenCompose(_ -> runPasses(scope, isClean)));
     }
 
     /// Returns whether no node has found a removed row.
     private CompletableFuture<Boolean> runPass(
             ReadPurgeScope.Scope scope, boolean releasesFiles, boolean onlyCheckpoints) {
         return node.metadata().takeSnapshot(List.of(), REQUEST_TIMEOUT).thenCompose(_ -> {
-            var request =
-                    new PollPurgePass(node.environment().random().nextLong(), scope, releasesFiles, onlyCheckpoints);
+            var request = new PollPurgePass(
+                    node.environment().random().nextLong(), scope, releasesFiles, onlyCheckpoints, previousPassId);
+            previousPassId = request.passId();
             List<CompletableFuture<Boolean>> erasures = listNodes().stream()
                     .map(peer -> pollNode(peer.getId(), request, /* hasFailed= */ false))
                     .toList();
@@ -153,18 +170,22 @@ public final class TablePurge {
                 .toList();
     }
 
-    private CompletableFuture<Long> releaseRemovals(ReadPurgeScope.Scope scope, List<NodeIncarnation> cleanNodes) {
+    /// @param refusedNodes those of the previous attempt, which were outdated
+    private CompletableFuture<Long> releaseRemovals(ReadPurgeScope.Scope scope, List<NodeIncarnation> refusedNodes) {
         if (scope.removals().isEmpty()) {
             return CompletableFuture.completedFuture(scope.logIndex());
         }
         return node.coordinator().call(new AppendBarrier(), REQUEST_TIMEOUT).thenCompose(barrier -> {
-            var release =
-                    new ReleaseRemovals(tableId, scope.minSnapshotIndex(), barrier.logIndex(), List.copyOf(cleanNodes));
-            return runPass(
-                            scope.withLogIndex(barrier.logIndex()),
-                            /* releasesFiles= */ false,
-                            /* onlyCheckpoints= */ true)
-                    .thenCompose(_ -> sendRelease(scope, release));
+            CompletableFuture<Boolean> pass = runPass(
+                    scope.withLogIndex(barrier.logIndex()), /* releasesFiles= */ false, /* onlyCheckpoints= */ true);
+            return pass.thenCompose(isClean -> {
+                List<NodeIncarnation> nodes = List.copyOf(checkedNodes.values());
+                return isClean && !nodes.equals(refusedNodes)
+                        ? sendRelease(
+                                scope,
+                                new ReleaseRemovals(tableId, scope.minSnapshotIndex(), barrier.logIndex(), nodes))
+                        : waitForNextPoll().thenCompose(_ -> runPasses(scope, /* releasesFiles= */ false));
+            });
         });
     }
 
@@ -172,7 +193,7 @@ public final class TablePurge {
         setRemainingWork("coordinator", "releasing the removals");
         return node.coordinator().call(release, REQUEST_TIMEOUT).thenCompose(response -> switch (response.outcome()) {
             case RELEASED -> CompletableFuture.completedFuture(response.logIndex());
-            case NODES_CHANGED -> waitForNextPoll().thenCompose(_ -> runPasses(scope, List.of()));
+            case NODES_CHANGED -> waitForNextPoll().thenCompose(_ -> releaseRemovals(scope, release.nodes()));
             case BINDINGS_RETAINED -> waitForNextPoll().thenCompose(_ -> sendRelease(scope, release));
         });
     }
@@ -204,7 +225,7 @@ public final class TablePurge {
                 });
     }
 
-    /// Returns whether the node may have held removed rows during the pass, which is unknown after a failure.
+    /// Returns whether the node may have held removed rows during the pass.
     private CompletableFuture<Boolean> pollNode(NodeId nodeId, PollPurgePass request, boolean hasFailed) {
         NodeDescriptor peer = node.metadata().findCachedNode(nodeId).orElseThrow();
         if (peer.membership() == NodeMembership.REMOVED) {
@@ -215,15 +236,33 @@ public final class TablePurge {
         remainingWork.putIfAbsent(peer.name(), "has not answered");
         updateDescription();
         return call.exceptionally(failure -> new PollPurgePass.Response(
-                        String.valueOf(CinderException.from(failure).getMessage()), false))
+                        String.valueOf(CinderException.from(failure).getMessage()), false, null, false))
                 .thenCompose(response -> {
                     setRemainingWork(peer.name(), response.remainingWork());
                     return response.remainingWork() == null
-                            ? CompletableFuture.completedFuture(hasFailed || response.hasErasedRows())
+                            ? CompletableFuture.completedFuture(recordResponse(response, hasFailed))
                             : waitForNextPoll()
                                     .thenCompose(_ ->
                                             pollNode(nodeId, request, hasFailed || call.isCompletedExceptionally()));
                 });
+    }
+
+    /// Returns the result of [#pollNode]. After a failed poll or a restart, only the node can rule out removed rows.
+    private boolean recordResponse(PollPurgePass.Response response, boolean hasFailed) {
+        NodeIncarnation current = response.incarnation();
+        boolean hasRestarted = current != null && !current.equals(checkedNodes.put(current.nodeId(), current));
+        return response.hasErasedRows() || ((hasFailed || hasRestarted) && !response.continuesPreviousPass());
+    }
+
+    private CompletableFuture<Void> callUntilAnswered(NodeId nodeId, Request<?> request) {
+        NodeDescriptor peer = node.metadata().findCachedNode(nodeId).orElseThrow();
+        CompletableFuture<?> call = peer.membership() == NodeMembership.REMOVED
+                ? CompletableFuture.allOf()
+                : node.rpc().call(peer.address(), request, REQUEST_TIMEOUT);
+        return call.thenRun(() -> setRemainingWork(peer.name(), null)).exceptionallyCompose(failure -> {
+            setRemainingWork(peer.name(), CinderException.from(failure).getMessage());
+            return waitForNextPoll().thenCompose(_ -> callUntilAnswered(nodeId, request));
+        });
     }
 
     private void setRemainingWork(String processName, @Nullable String work) {

@@ -47,8 +47,9 @@ import java.util.Map;
 ///
 /// These need no level, because earlier releases ignore them and their zero values mean the earlier behavior:
 ///
-/// - Files: a node's `scrub` files, the fingerprint records of `LogFormat`, and `fingerprint`, `roundNumber`,
-///   `rowsetsBeforePurge` and `isUnmergeable` in checkpoints.
+/// - Files: a node's `scrub` and `scrub-due` files, the fingerprint records of `LogFormat`, and `fingerprint`,
+///   `roundNumber`, `rowsetsBeforePurge`, `incarnationNumber`, `finishedPasses` and `isUnmergeable` in checkpoints.
+/// - Purges: `previousPassId`, `incarnation` and `continuesPreviousPass` in `PollPurgePass`.
 /// - Messages: `clusterId` in `PollPublishes`, `ProbeLeader` and `GetCoordinatorAddresses`;
 ///   `CommittedPosition.epochNonce`; `pendingLossCount` and `epochMillis` in `Heartbeat`; `isSubjectToLaterDelete` in
 ///   `ListRecycleBin`; `nodeEpochMillis` in `SnapshotPoint.AtTime`; `logMessage` in the failure of a request;

@@ -7,11 +7,9 @@ import com.google.common.collect.SetMultimap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
-import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.backup.ListBackupJobs;
 import io.cinder.protocol.correction.TablePurge;
 import io.cinder.protocol.membership.FeatureLevel;
-import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.node.NodeContext;
@@ -23,6 +21,8 @@ import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.QualifiedName;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +38,10 @@ record TablePurger(NodeContext node, StatementContext context) {
         FeatureLevel.checkEnabled(catalog.featureLevel(), FeatureLevel.LEVEL_2, "ADMIN PURGE TABLE");
         List<TableId> tableIds = listTableIds(catalog, databaseName, name.name());
         List<TransactionId> openIds = tableIds.stream()
-                .flatMap(tableId -> eraseRows(tableId).stream())
+                .flatMap(tableId -> runStep(tableId, TablePurge::purgeTable).stream())
                 .toList();
         var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name(), tableIds);
-        context.callOnEventLoop(() -> Futures.allOf(node.metadata().getCachedNodes().stream()
-                .filter(peer -> peer.membership() != NodeMembership.REMOVED)
-                .map(peer -> node.rpc().call(peer.address(), request, context.getRemainingTime()))
-                .toList()));
+        runStep(tableIds.getFirst(), purge -> purge.callAllNodes(request));
         LOG.info("user={} purged table={}.{}", context.getAccount().name(), databaseName, name.name());
         String openLoads =
                 openIds.isEmpty() ? "" : "The rows of running or prepared loads were not erased: txnIds=" + openIds;
@@ -74,12 +71,12 @@ record TablePurger(NodeContext node, StatementContext context) {
                 : tableIds;
     }
 
-    private List<TransactionId> eraseRows(TableId tableId) {
+    private <T> T runStep(TableId tableId, Function<TablePurge, CompletableFuture<T>> step) {
         context.beginChange();
         var purge = new TablePurge(node, tableId);
         context.addCleanupAction(purge::cancel);
         try {
-            return context.callOnEventLoop(purge::purgeTable);
+            return context.callOnEventLoop(() -> step.apply(purge));
         } catch (CinderException failure) {
             throw new CinderException(
                     failure.getCode(),

@@ -59,6 +59,27 @@ class PurgeFaultTest {
         assertThat(client.readStoredRows()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishesWhileNodesKeepRestarting(boolean losesPower) {
+        CompletableFuture<Boolean> purge = client.startPurge(cluster.getNodes().getLast(), TIMEOUT);
+        for (int restartCount = 0; !purge.isDone(); restartCount++) {
+            SimulatedNode node =
+                    cluster.getNodes().get(restartCount % (cluster.getNodes().size() - 1));
+            if (losesPower) {
+                node.getProcess().failPower();
+            } else {
+                node.getProcess().kill();
+            }
+            simulation.runFor(Duration.ofMillis(500));
+            node.startIfStopped();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(simulation.await(purge)).isTrue();
+        assertThat(client.readStoredRows()).isEmpty();
+    }
+
     /// A recovery from that coordinator could lose the `DELETE`, and leave replicas with different rows.
     @Test
     void erasesNoRowWhileOneCoordinatorLacksTheStartOfThePurge() {

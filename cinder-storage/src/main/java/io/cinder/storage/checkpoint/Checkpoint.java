@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /// @param lastOrphanedFileNumber the files through this number are [OrphanedFiles]
 /// @param appliedIndex the node had applied the coordinators' log through this index
 /// @param roundNumber orders the checkpoints of a node's disks that have the same `appliedIndex`
+/// @param incarnationNumber that of the writer; 0 before release 0.3.0
+/// @param finishedPasses see [FinishedPasses]
 record Checkpoint(
         int epoch,
         long nextFileNumber,
@@ -35,7 +37,9 @@ record Checkpoint(
         List<PendingEntry> pendingSegments,
         long lastOrphanedFileNumber,
         long appliedIndex,
-        long roundNumber) {
+        long roundNumber,
+        long incarnationNumber,
+        List<PassEntry> finishedPasses) {
     static final Comparator<Checkpoint> NEWEST_FIRST = Comparator.comparingInt(Checkpoint::epoch)
             .thenComparingLong(Checkpoint::appliedIndex)
             .thenComparingLong(Checkpoint::roundNumber)
@@ -96,6 +100,8 @@ record Checkpoint(
                     rowset.isUnmergeable());
         }
     }
+
+    record PassEntry(TableId tableId, long passId) {}
 
     record PendingEntry(PartId part, int segmentIndex, int rowCount, SegmentEntry location) {
         static PendingEntry of(LoggedSegment segment) {

@@ -6,6 +6,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
@@ -38,6 +39,7 @@ public final class Checkpointer {
 
     private final SegmentStore segments;
     private final ReplicaStore replicas;
+    private final FinishedPasses finishedPasses;
     private final Duration interval;
     private final LongSupplier appliedIndex;
     private final List<DiskCheckpointer> diskCheckpointers;
@@ -50,16 +52,22 @@ public final class Checkpointer {
             SegmentStore segments,
             ReplicaStore replicas,
             PendingStore pending,
+            NodeIncarnation incarnation,
             int epoch,
             Duration interval,
             LongSupplier appliedIndex) {
         this.segments = segments;
         this.replicas = replicas;
+        this.finishedPasses = new FinishedPasses(incarnation);
         this.interval = interval;
         this.appliedIndex = appliedIndex;
         diskCheckpointers = segments.getDisks().stream()
-                .map(disk -> new DiskCheckpointer(disk, segments, replicas, pending, epoch))
+                .map(disk -> new DiskCheckpointer(disk, segments, replicas, pending, finishedPasses, epoch))
                 .toList();
+    }
+
+    public FinishedPasses getFinishedPasses() {
+        return finishedPasses;
     }
 
     public DurableState getDurableState() {

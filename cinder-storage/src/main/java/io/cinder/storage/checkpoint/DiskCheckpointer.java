@@ -35,6 +35,7 @@ final class DiskCheckpointer {
     private final SegmentStore segments;
     private final ReplicaStore replicas;
     private final PendingStore pending;
+    private final FinishedPasses finishedPasses;
     private final int epoch;
     private final Scheduler scheduler;
     private final MirroredFile<Checkpoint> file;
@@ -49,11 +50,18 @@ final class DiskCheckpointer {
     private long intervalStartNanos;
     private boolean failing;
 
-    DiskCheckpointer(StorageDisk disk, SegmentStore segments, ReplicaStore replicas, PendingStore pending, int epoch) {
+    DiskCheckpointer(
+            StorageDisk disk,
+            SegmentStore segments,
+            ReplicaStore replicas,
+            PendingStore pending,
+            FinishedPasses finishedPasses,
+            int epoch) {
         this.disk = disk;
         this.segments = segments;
         this.replicas = replicas;
         this.pending = pending;
+        this.finishedPasses = finishedPasses;
         this.epoch = epoch;
         scheduler = disk.getEnvironment().scheduler();
         file = Checkpoint.getFile(disk.getEnvironment().disk());
@@ -119,6 +127,7 @@ final class DiskCheckpointer {
     private CompletableFuture<?> writeState(long appliedIndex, long roundNumber, List<DataFile> activeFiles) {
         disk.getFileTable().takeChangedTabletIds().forEach(this::captureReplica);
         List<LoggedSegment> pendingSegments = pending.listSegments(disk);
+        List<Checkpoint.PassEntry> passEntries = finishedPasses.listEntries();
         long nextFileNumber = disk.getDirectory().getNextFileNumber();
         LogPosition logPosition = disk.getLog().getPosition();
         long lastOrphanedFileNumber = orphanedFiles.getLastFileNumber();
@@ -141,7 +150,9 @@ final class DiskCheckpointer {
                     Lists.transform(pendingSegments, Checkpoint.PendingEntry::of),
                     lastOrphanedFileNumber,
                     appliedIndex,
-                    roundNumber));
+                    roundNumber,
+                    finishedPasses.getIncarnation().number(),
+                    passEntries));
             return logPosition;
         });
     }

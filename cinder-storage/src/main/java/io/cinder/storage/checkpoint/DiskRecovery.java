@@ -50,7 +50,9 @@ record DiskRecovery(
                 List.of(),
                 nextFileNumber - 1,
                 0,
-                0));
+                0,
+                0,
+                List.of()));
         return new DiskRecovery(
                 disk,
                 checkpoint,
@@ -115,18 +117,23 @@ record DiskRecovery(
     private Optional<Rowset> findRowset(TabletId tabletId, Checkpoint.RowsetEntry entry) {
         VersionSet versions = VersionSet.fromArray(entry.versionRanges());
         List<StoredSegment> segments = new ArrayList<>();
-        entry.segments()
-                .forEach(location -> location.findSegment(disk.getFileTable()).ifPresent(segments::add));
-        if (segments.size() == entry.segments().size()) {
-            return Optional.of(
-                    new Rowset(versions, entry.loadTransactionId(), segments).withUnmergeable(entry.isUnmergeable()));
+        for (Checkpoint.SegmentEntry location : entry.segments()) {
+            disk.getDirectory().addFileIfMissing(location.fileNumber());
+            location.findSegment(disk.getFileTable()).ifPresent(segments::add);
         }
-        LOG.error(
-                "Lost versions={} of tabletId={}: a file of disk={} is missing or truncated among locations={}",
-                versions,
-                tabletId,
-                disk.getName(),
-                entry.segments());
-        return Optional.empty();
+        boolean isTruncated = segments.size() < entry.segments().size();
+        if (isTruncated
+                || segments.stream().anyMatch(segment -> segment.getFile().isMissing())) {
+            LOG.error(
+                    "Lost versions={} of tabletId={}: a file of disk={} is missing or truncated among locations={}",
+                    versions,
+                    tabletId,
+                    disk.getName(),
+                    entry.segments());
+        }
+        return isTruncated
+                ? Optional.empty()
+                : Optional.of(new Rowset(versions, entry.loadTransactionId(), segments)
+                        .withUnmergeable(entry.isUnmergeable()));
     }
 }

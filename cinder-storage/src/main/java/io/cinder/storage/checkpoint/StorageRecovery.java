@@ -2,6 +2,7 @@ package io.cinder.storage.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Futures;
@@ -94,6 +95,12 @@ public final class StorageRecovery {
                     .getOrphanedFiles()
                     .retainFilesThrough(recovery.checkpoint().lastOrphanedFileNumber());
             recovery.restoreState(replicas, pending);
+        }
+        if (recoveries.size() == reads.size()) {
+            FinishedPasses passes = checkpointer.getFinishedPasses();
+            passes.restorePasses(Lists.transform(recoveries, DiskRecovery::checkpoint));
+            replicas.getPurgeFence()
+                    .addPurgedTables(Lists.transform(passes.listEntries(), Checkpoint.PassEntry::tableId));
         }
         // The decoded checkpoints take half as much heap as the state itself.
         reads.clear();

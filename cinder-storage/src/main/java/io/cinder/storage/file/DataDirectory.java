@@ -31,6 +31,7 @@ public final class DataDirectory {
     private final Set<DataFile> unlinkingFiles = ConcurrentHashMap.newKeySet();
     private final AtomicLong nextFileNumber = new AtomicLong(1);
     private final SharedFileAppender sharedFileAppender;
+    private volatile boolean hasCreationFailed;
 
     public DataDirectory(int diskIndex, Environment environment, FileConfig config, FooterCache footers) {
         this.diskIndex = diskIndex;
@@ -82,10 +83,29 @@ public final class DataDirectory {
     /// Returns a new, empty file, which it has added to `lease`.
     public DataFile createFile(FileKind kind, FileLease lease) throws IOException {
         var file = new DataFile(this, nextFileNumber.getAndIncrement(), kind, 0);
-        disk.createFile(file.getPath()).close();
+        try {
+            disk.createFile(file.getPath()).close();
+            hasCreationFailed = false;
+        } catch (IOException failure) {
+            hasCreationFailed = true;
+            throw failure;
+        }
         lease.addFile(file);
         fileTable.addFile(file);
         return file;
+    }
+
+    /// Returns whether the last [#createFile] has failed, as on a disk without free inodes.
+    public boolean hasCreationFailed() {
+        return hasCreationFailed;
+    }
+
+    /// Adds a placeholder for a file of the checkpoint, unless that exists. Its segments then stay in later checkpoints
+    /// until repair replaces them, so the file can still be put back. It does not block.
+    public void addFileIfMissing(long fileNumber) {
+        var placeholder = new DataFile(this, fileNumber, FileKind.SEGMENTS, 0);
+        placeholder.markMissing();
+        fileTable.addFile(placeholder);
     }
 
     /// Gives the blocks of `oldFile` to a file with a new number, which it adds to `lease`.

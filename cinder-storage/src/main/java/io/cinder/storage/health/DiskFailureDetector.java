@@ -11,6 +11,9 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
 import io.cinder.storage.checkpoint.Checkpointer;
 import io.cinder.storage.checkpoint.StorageRecovery;
+import io.cinder.storage.file.DataDirectory;
+import io.cinder.storage.file.FileKind;
+import io.cinder.storage.file.FileLease;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.store.StorageDisk;
 import java.io.IOException;
@@ -118,6 +121,7 @@ public final class DiskFailureDetector {
         Futures.addCallback(
                 environment.workers().submit(WorkClass.LOG_IO, () -> {
                     writeProbeFile(environment.disk());
+                    retryFileCreation(probe.disk.getDirectory());
                     return probe;
                 }),
                 scheduler,
@@ -142,6 +146,18 @@ public final class DiskFailureDetector {
         } catch (IOException failure) {
             if (overwrites || disk.getUsableBytes() >= MIN_BYTES_FOR_NEW_FILE) {
                 throw failure;
+            }
+        }
+    }
+
+    /// A disk that cannot create files gets no segments, so nothing else may try again. It stays online for reads.
+    private static void retryFileCreation(DataDirectory directory) {
+        if (directory.hasCreationFailed()) {
+            // The next checkpoint deletes the file.
+            try (var lease = new FileLease()) {
+                directory.createFile(FileKind.SEGMENTS, lease);
+            } catch (IOException failure) {
+                LOG.debug("Cannot create a data file", failure);
             }
         }
     }

@@ -7,6 +7,7 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.correction.PollPurgePass;
 import io.cinder.protocol.correction.ReadPurgeScope;
 import io.cinder.storage.checkpoint.Checkpointer;
+import io.cinder.storage.checkpoint.FinishedPasses;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.replica.PendingPart;
 import io.cinder.storage.replica.PendingStore;
@@ -52,6 +53,7 @@ public final class PurgeService {
     private final ReplicaStore replicas;
     private final PendingStore pending;
     private final Checkpointer checkpointer;
+    private final FinishedPasses finishedPasses;
     private final LongSupplier appliedIndex;
     private final ReplicaEraser eraser;
     private final SequencedMap<Long, Pass> passes = new LinkedHashMap<>();
@@ -69,6 +71,7 @@ public final class PurgeService {
         this.replicas = eraser.replicas();
         this.pending = pending;
         this.checkpointer = checkpointer;
+        this.finishedPasses = checkpointer.getFinishedPasses();
         this.appliedIndex = appliedIndex;
         this.eraser = eraser;
     }
@@ -82,8 +85,11 @@ public final class PurgeService {
         if (passes.size() > MAX_PASS_COUNT) {
             passes.pollFirstEntry();
         }
-        return CompletableFuture.completedFuture(
-                new PollPurgePass.Response(advancePass(pass, request), pass.hasErasedRows));
+        return CompletableFuture.completedFuture(new PollPurgePass.Response(
+                advancePass(pass, request),
+                pass.hasErasedRows,
+                finishedPasses.getIncarnation(),
+                finishedPasses.containsPass(request.scope().tableId(), request.previousPassId())));
     }
 
     /// Returns what the pass waits for, or null if it has finished.
@@ -93,7 +99,7 @@ public final class PurgeService {
             switch (pass.phase) {
                 case STARTING -> remainingWork = startPass(pass, request);
                 case RELEASING_FILES -> remainingWork = releaseFiles(pass);
-                case ERASING -> remainingWork = startErasure(pass, request.scope());
+                case ERASING -> remainingWork = startErasure(pass, request);
                 case FINISHED -> {
                     return null;
                 }
@@ -109,7 +115,7 @@ public final class PurgeService {
         }
         if (obstacle == null && request.onlyCheckpoints()) {
             pass.phase = Phase.FINISHED;
-            pass.step = checkpointer.recordAppliedIndex();
+            pass.step = recordPass(request);
         } else if (obstacle == null) {
             pass.phase = request.releasesFiles() ? Phase.RELEASING_FILES : Phase.ERASING;
             if (request.releasesFiles()) {
@@ -152,7 +158,7 @@ public final class PurgeService {
         segments.getDisks().forEach(disk -> disk.getLog().releasePurgedFiles());
         long fileCount = segments.getDisks().stream()
                 .flatMap(disk -> disk.getFileTable().getFiles().stream())
-                .filter(DataFile::isPurged)
+                .filter(file -> file.isPurged() && !file.isMissing())
                 .count();
         if (fileCount > 0) {
             return "fileCount=%d old files are still in use".formatted(fileCount);
@@ -167,7 +173,8 @@ public final class PurgeService {
         return null;
     }
 
-    private @Nullable String startErasure(Pass pass, ReadPurgeScope.Scope scope) {
+    private @Nullable String startErasure(Pass pass, PollPurgePass request) {
+        ReadPurgeScope.Scope scope = request.scope();
         if (!runningErasure.isDone()) {
             return "another purge is running";
         }
@@ -179,13 +186,19 @@ public final class PurgeService {
                         .thenCompose(_ -> {
                             // A masked rowset can return unchecked, so the pass must be repeated.
                             pass.hasErasedRows |= hasUnservedRowsets(replica);
-                            return eraser.eraseRows(replica, scope);
+                            return eraser.eraseRows(replica, scope, () -> finishedPasses.removePasses(scope.tableId()));
                         })
                         .thenAccept(hasErased -> pass.hasErasedRows |= hasErased);
             }
         }
         runningErasure = pass.step;
+        pass.step = pass.step.thenCompose(_ -> recordPass(request));
         return null;
+    }
+
+    private CompletableFuture<Void> recordPass(PollPurgePass request) {
+        finishedPasses.addPass(request.scope().tableId(), request.passId());
+        return checkpointer.recordAppliedIndex();
     }
 
     /// Describes rows of the table that may be on a disk without being in a readable rowset.

@@ -36,7 +36,9 @@ public record ReplicaEraser(
         RowsetVerifier verifier,
         RemovedRowFinder finder) {
     /// Returns whether any of the replica's current rowsets has such values.
-    CompletableFuture<Boolean> eraseRows(Replica replica, ReadPurgeScope.Scope tableScope) {
+    ///
+    /// @param beforeErasure runs before each rowset is replaced
+    CompletableFuture<Boolean> eraseRows(Replica replica, ReadPurgeScope.Scope tableScope, Runnable beforeErasure) {
         ReadPurgeScope.Scope scope = tableScope.restrictToTablet(replica.getTabletId());
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
         if (replica.isRemoved()) {
@@ -52,20 +54,21 @@ public record ReplicaEraser(
                 .flatMap(rowset -> rowset.getSegments().stream())
                 .toList());
         for (Rowset rowset : replica.getRowsets()) {
-            result = result.thenCompose(hasErased ->
-                    replaceRowset(replica, schema, rowset, scope).thenApply(isReplaced -> hasErased || isReplaced));
+            result = result.thenCompose(hasErased -> replaceRowset(replica, schema, rowset, scope, beforeErasure)
+                    .thenApply(isReplaced -> hasErased || isReplaced));
         }
         return result.whenComplete((_, _) -> lease.close());
     }
 
     private CompletableFuture<Boolean> replaceRowset(
-            Replica replica, TableSchema schema, Rowset rowset, ReadPurgeScope.Scope scope) {
+            Replica replica, TableSchema schema, Rowset rowset, ReadPurgeScope.Scope scope, Runnable beforeErasure) {
         SegmentFileWriter writer = segments.getDisk(rowset).createWriter();
         return segments.readEntries(
                         WorkClass.BACKGROUND, List.of(rowset), () -> rewriteSegments(schema, rowset, scope, writer))
                 .thenApply(rewritten -> {
                     boolean isReplaced = !rewritten.equals(rowset.getSegments());
                     if (isReplaced) {
+                        beforeErasure.run();
                         replicas.installRowset(replica, new Rowset(rowset.getVersions(), null, rewritten));
                     }
                     return isReplaced;

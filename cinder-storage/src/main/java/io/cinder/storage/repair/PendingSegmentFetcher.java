@@ -106,7 +106,7 @@ public final class PendingSegmentFetcher {
                         PeerClient.URGENT_HEDGE_DELAY,
                         response -> !response.segments().isEmpty())
                 .thenCompose(response -> {
-                    if (response.isEmpty()) {
+                    if (response.isEmpty() || replicas.isPurgedPart(part)) {
                         return CompletableFuture.completedFuture(null);
                     }
                     List<Prepare.PendingSegment> segments = response.get().segments();

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Rejects the segments that were in transit while a purge checked this node, because the purge then releases the
 /// removals that hide their rows. It belongs to the event loop.
@@ -25,7 +26,7 @@ public final class PurgeFence {
     }
 
     /// Records the tables that were purged before this process started.
-    void addPurgedTables(Collection<TableId> tableIds) {
+    public void addPurgedTables(Collection<TableId> tableIds) {
         generations.addAll(tableIds);
     }
 
@@ -34,7 +35,11 @@ public final class PurgeFence {
         return generations.contains(tableId);
     }
 
-    public boolean hasPurgedTransaction(TableId tableId, TransactionId transactionId) {
+    /// @param tableId null for a tablet that is not assigned to this node, which may be of any table
+    boolean hasPurgedTransaction(@Nullable TableId tableId, TransactionId transactionId) {
+        if (tableId == null) {
+            return closedTransactions.values().stream().anyMatch(closedIds -> closedIds.contains(transactionId));
+        }
         TransactionSet closedIds = closedTransactions.get(tableId);
         return closedIds != null && closedIds.contains(transactionId);
     }

@@ -14,6 +14,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
+import io.cinder.protocol.replica.PartId;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.segment.VersionSet;
 import io.cinder.storage.store.SegmentStore;
@@ -73,6 +74,12 @@ public final class ReplicaStore {
 
     public PurgeFence getPurgeFence() {
         return purgeFence;
+    }
+
+    /// Returns whether the segments of `part` may hold purged rows, and so must not be stored any more.
+    public boolean isPurgedPart(PartId part) {
+        Replica replica = replicas.get(part.tabletId());
+        return purgeFence.hasPurgedTransaction(replica == null ? null : replica.getTableId(), part.transactionId());
     }
 
     public long getTotalSegmentCount() {
@@ -167,9 +174,13 @@ public final class ReplicaStore {
         }
     }
 
-    /// Adds a rowset of a checkpoint, for the versions that no earlier one has.
+    /// Adds a rowset of a checkpoint, for the versions that no earlier one has. An unavailable one starts masked.
     public void restoreRowset(Replica replica, Rowset rowset) {
-        changeRowsets(replica, () -> replica.addMissingVersions(rowset));
+        changeRowsets(
+                replica,
+                segments.isAvailable(rowset)
+                        ? () -> replica.addMissingVersions(rowset)
+                        : () -> replica.addMaskedRowset(rowset));
     }
 
     /// Turns the versions on failed disks and in deleted files into gaps.

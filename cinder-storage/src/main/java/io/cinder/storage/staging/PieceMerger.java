@@ -159,11 +159,20 @@ public final class PieceMerger {
             FileTask.MergeTablets task,
             FileTask.Bucket bucket,
             Function<SegmentFileWriter, CompletableFuture<List<TabletMerge.Output>>> writeSegments) {
+        checkNotPurged(task, bucket);
         SegmentFileWriter writer = disk.createWriter();
         return writeSegments
                 .apply(writer)
                 .thenAccept(outputs -> installPart(task, bucket, outputs))
                 .whenComplete((_, _) -> writer.close());
+    }
+
+    private void checkNotPurged(FileTask.MergeTablets task, FileTask.Bucket bucket) {
+        if (replicas.isPurgedPart(new PartId(task.transactionId(), bucket.tabletId()))) {
+            throw new CinderException(
+                    ErrorCode.TRANSACTION_ABORTED,
+                    "transactionId=%s has ended before a purge".formatted(task.transactionId()));
+        }
     }
 
     /// Never replaces a part that this node may have confirmed for the same or a newer revision.
@@ -174,6 +183,7 @@ public final class PieceMerger {
                     ErrorCode.TRANSACTION_ABORTED,
                     "revision=%d of transactionId=%s is superseded".formatted(task.revision(), task.transactionId()));
         }
+        checkNotPurged(task, bucket);
         if (isMerged(task, progress, bucket)) {
             return;
         }

@@ -28,11 +28,11 @@ final class DiskSelector {
     /// Repeats its choice for as long as that disk accepts loads. If none does, it returns the least full one.
     StorageDisk selectDisk(TabletId tabletId) {
         StorageDisk chosen = choices.get(tabletId);
-        if (chosen != null && chosen.acceptsLoads()) {
+        if (chosen != null && chosen.isSelectable()) {
             return chosen;
         }
         List<StorageDisk> candidates =
-                disks.stream().filter(StorageDisk::acceptsLoads).toList();
+                disks.stream().filter(StorageDisk::isSelectable).toList();
         if (candidates.isEmpty()) {
             return Collections.max(
                     disks, Comparator.comparing(StorageDisk::isOnline).thenComparingLong(DiskSelector::getWeight));

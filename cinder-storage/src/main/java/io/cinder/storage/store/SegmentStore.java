@@ -85,7 +85,7 @@ public final class SegmentStore {
         if (!hasSeveralDisks()) {
             return disks.getFirst();
         }
-        if (newest != null && getDisk(newest).acceptsLoads()) {
+        if (newest != null && getDisk(newest).isSelectable()) {
             return getDisk(newest);
         }
         return selector.selectDisk(tabletId);

@@ -105,6 +105,11 @@ public final class StorageDisk {
         return isOnline() && monitor.hasSpaceForLoads();
     }
 
+    /// Returns false if new segments should go to another disk.
+    boolean isSelectable() {
+        return acceptsLoads() && !directory.hasCreationFailed();
+    }
+
     /// Returns the bytes of the data files that are neither live nor kept for the next appends.
     public long computeReclaimableBytes() {
         return Math.max(0, monitor.getMeasuredFileBytes() - getFileTable().getLiveBytes() - log.getAllocatedBytes());
