@@ -29,6 +29,22 @@ class ScrubTest {
         assertThat(restartCount).isBetween(2, 9);
     }
 
+    @Test
+    void startsScrubOnNodeThatRestartsWithinEachInterval() {
+        StorageCluster cluster = loadTablets(1);
+        // Until a checkpoint, a restart would take the segment from the log.
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        disk.listFiles().stream().filter(path -> path.endsWith(".segments")).forEach(path -> disk.flipBit(path, 40));
+
+        for (int index = 0; index < 10 && cluster.getStatistics(0).totals().corruptRowsetCount() == 0; index++) {
+            cluster.restartNode(0);
+            cluster.simulation.runFor(Duration.ofSeconds(3));
+        }
+
+        assertThat(cluster.getStatistics(0).totals().corruptRowsetCount()).isPositive();
+    }
+
     private static StorageCluster loadTablets(int tabletCount) {
         var cluster = new StorageCluster(23, StorageCluster.SMALL_CONFIG, tabletCount);
         StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 30);

@@ -13,6 +13,7 @@ import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.store.StorageDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 
 public final class Scrubber {
     private static final RecordCodec<Progress> CODEC = RecordCodec.of(Progress.class);
+    private static final RecordCodec<NextPass> NEXT_PASS_CODEC = RecordCodec.of(NextPass.class);
 
     /// Leaves half a day of three for restarts and a busy disk. For 10 TB, it takes 46 MB/s over all disks.
     private static final Duration MAX_PASS_DURATION = Duration.ofHours(60);
@@ -46,7 +48,13 @@ public final class Scrubber {
     /// @param fileNumber the files below this number remain; 0 between passes
     record Progress(long fileNumber) {}
 
+    /// The record of the file `scrub-due`, which keeps restarts from postponing a pass.
+    record NextPass(long dueEpochMillis) {}
+
     private record QueuedSegment(Replica replica, Rowset rowset, StoredSegment segment) {}
+
+    /// @param passDelay the time until the next pass, if `fileNumber` is 0
+    private record Continuation(long fileNumber, Duration passDelay) {}
 
     private final StorageDisk disk;
     private final ReplicaStore replicas;
@@ -54,6 +62,7 @@ public final class Scrubber {
     private final Duration passInterval;
     private final Scheduler scheduler;
     private final MirroredFile<Progress> progressFile;
+    private final MirroredFile<NextPass> nextPassFile;
     private final Deque<QueuedSegment> queue = new ArrayDeque<>();
     private long fileNumber;
     private long lastSaveNanos;
@@ -68,6 +77,7 @@ public final class Scrubber {
         this.passInterval = passInterval;
         scheduler = disk.getEnvironment().scheduler();
         progressFile = new MirroredFile<>(disk.getEnvironment().disk(), "scrub", CODEC);
+        nextPassFile = new MirroredFile<>(disk.getEnvironment().disk(), "scrub-due", NEXT_PASS_CODEC);
     }
 
     public void start() {
@@ -75,15 +85,16 @@ public final class Scrubber {
             return;
         }
         lastSaveNanos = scheduler.getNanoTime();
-        CompletableFuture<Long> stored = disk.getEnvironment()
-                .workers()
-                .submit(
-                        WorkClass.BACKGROUND,
-                        () -> progressFile
-                                .recoverRecord()
-                                .map(Progress::fileNumber)
-                                .orElse(0L));
-        continueAfter(stored.thenAccept(number -> fileNumber = number));
+        continueAfter(disk.getEnvironment().workers().submit(WorkClass.BACKGROUND, () -> {
+            Optional<NextPass> nextPass = nextPassFile.recoverRecord();
+            long storedNumber =
+                    progressFile.recoverRecord().map(Progress::fileNumber).orElse(0L);
+            return new Continuation(
+                    storedNumber,
+                    nextPass.isEmpty() && storedNumber == 0
+                            ? storeNextPass()
+                            : nextPass.map(this::computeDelay).orElse(passInterval));
+        }));
     }
 
     public void stop() {
@@ -97,20 +108,38 @@ public final class Scrubber {
         return Duration.ofSeconds(Math.max(MIN_SEGMENT_COST_BYTES, sizeBytes)).dividedBy(bytesPerSecond);
     }
 
+    /// Returns the time until that pass. It blocks.
+    private Duration storeNextPass() throws IOException {
+        nextPassFile.writeRecord(new NextPass(disk.getEnvironment().wallClock().millis() + passInterval.toMillis()));
+        return passInterval;
+    }
+
+    /// Limits the delay, because the clock may have jumped.
+    private Duration computeDelay(NextPass nextPass) {
+        long delayMillis =
+                nextPass.dueEpochMillis() - disk.getEnvironment().wallClock().millis();
+        return Duration.ofMillis(Math.clamp(delayMillis, 0, passInterval.toMillis()));
+    }
+
     /// Without its stored progress, a pass only repeats work, so it continues after a failure.
-    private void continueAfter(CompletableFuture<?> progressAccess) {
-        Futures.addCallback(progressAccess, scheduler, _ -> startNextFile(), failure -> {
+    private void continueAfter(CompletableFuture<Continuation> progressAccess) {
+        Futures.addCallback(progressAccess, scheduler, this::continuePass, failure -> {
             disk.getMonitor().reportFailure("access the progress of the scrub", failure);
-            startNextFile();
+            continuePass(new Continuation(fileNumber, passInterval));
         });
     }
 
-    private void startNextFile() {
+    private void continuePass(Continuation continuation) {
+        fileNumber = continuation.fileNumber();
         if (fileNumber == 0) {
             fileNumber = Long.MAX_VALUE;
-            scheduleStep(passInterval, this::startNextFile);
-            return;
+            scheduleStep(continuation.passDelay(), this::startNextFile);
+        } else {
+            startNextFile();
         }
+    }
+
+    private void startNextFile() {
         Optional<DataFile> file = disk.getFileTable().findPreviousFile(fileNumber);
         fileNumber = file.map(DataFile::getNumber).orElse(0L);
         file.ifPresent(this::queueSegments);
@@ -161,7 +190,7 @@ public final class Scrubber {
         var progress = new Progress(fileNumber);
         continueAfter(disk.getEnvironment().workers().submit(WorkClass.BACKGROUND, () -> {
             progressFile.writeRecord(progress);
-            return progress;
+            return new Continuation(progress.fileNumber(), progress.fileNumber() == 0 ? storeNextPass() : passInterval);
         }));
     }
 
