@@ -96,8 +96,14 @@ final class LeaderTerm {
         this.usage = new UsageTracker(state.tablets());
         this.removals = new RemovalTracker(state.processor().getStore(), heartbeats, usage);
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
-        this.fileLoadScheduler =
-                new FileLoadScheduler(environment, rpc, batcher, state.nodes(), state.catalog(), state.fileLoads());
+        this.fileLoadScheduler = new FileLoadScheduler(
+                environment,
+                rpc,
+                batcher,
+                state.nodes(),
+                heartbeats::getPendingLossCount,
+                state.catalog(),
+                state.fileLoads());
         state.backups().registerDrivers(fileLoadScheduler);
         this.startLogTimeMillis = batcher.getLogTimeMillis();
         this.routineTasks = new TaskAssigner(state.routineLoads(), state.nodes(), batcher.getLogTimeMillis());
@@ -217,7 +223,8 @@ final class LeaderTerm {
     }
 
     CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
-        return new StopCheck(state.nodes(), state.tablets(), assessReplicas()).countTabletsAtRisk(nodeNames);
+        return new StopCheck(state.nodes(), state.tablets(), heartbeats, assessReplicas())
+                .countTabletsAtRisk(nodeNames);
     }
 
     SizeReader createSizeReader() {

@@ -84,6 +84,19 @@ class ClusterStatusTest {
     }
 
     @Test
+    void stopIsUnsafeIfItLeavesNoMajorityWithSpaceForLoads() {
+        List<ScriptedNode> holders = getHolders(loadTable("sales", 1, /* sharesTablets= */ true));
+        holders.getFirst().refusesLoads = true;
+        cluster.advanceSeconds(2);
+
+        assertThat(holders)
+                .map(holder -> cluster.call(new CountTabletsAtRisk(List.of(holder.process.getName())))
+                                .tabletCount()
+                        == 0)
+                .containsExactly(true, false, false);
+    }
+
+    @Test
     void auditOutcomeIsUnknownOnceItsNodeHasRestarted() {
         ScriptedNode node = cluster.nodes.getFirst();
         cluster.call(

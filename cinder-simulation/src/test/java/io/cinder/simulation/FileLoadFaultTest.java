@@ -37,6 +37,7 @@ import io.cinder.protocol.transaction.TransactionRecord;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedCoordinator;
 import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.storage.StorageService;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
@@ -202,6 +203,43 @@ class FileLoadFaultTest {
             awaitCommit();
         }
         assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos)).isLessThan(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void doesNotCountReplicaThatHasLostItsMergedParts() throws IOException {
+        // Without checkpoints, a node confirms no merge.
+        cluster.getNodes().forEach(other -> other.getProcess().stallWorkers(EnumSet.of(WorkClass.BACKGROUND)));
+        submitJob("nightly", formatRows(500), 5, null);
+        simulation.runFor(Duration.ofSeconds(5));
+        SimulatedNode node = cluster.getNodes().stream()
+                .filter(other -> other.findServices()
+                                .orElseThrow()
+                                .storage()
+                                .getStatistics()
+                                .pendingPartCount()
+                        > 0)
+                .findFirst()
+                .orElseThrow();
+        StorageService storage = node.findServices().orElseThrow().storage();
+        node.getProcess().resumeWorkers();
+        simulation.runFor(Duration.ofSeconds(40));
+        long mergedBytes = storage.getStatistics().storedBytes();
+        assertThat(mergedBytes).isPositive();
+
+        SimulatedDisk disk = node.getProcess().getDisk();
+        for (String path : disk.listFiles()) {
+            if (path.endsWith(".segments")) {
+                disk.mount().delete(path);
+            }
+        }
+        simulation.runUntil(() -> storage.getStatistics().totals().missingFileCount() > 0);
+        simulation.runFor(Duration.ofSeconds(5));
+        cluster.getNodes().forEach(other -> other.getProcess().resumeWorkers());
+        awaitCommit();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(storage.getStatistics().storedBytes()).isGreaterThanOrEqualTo(mergedBytes);
+        assertThat(storage.getStatistics().totals().repairedBytes()).isZero();
     }
 
     @Test

@@ -2,15 +2,18 @@ package io.cinder.coordinator.balance;
 
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.coordinator.publish.ReplicaCompleteness;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import java.util.List;
+import java.util.function.Predicate;
 
 /// Answers [CountTabletsAtRisk] from the leader's heartbeats. Confined to the event loop.
-public record StopCheck(NodeRegistry nodes, TabletDirectory tablets, ReplicaCompleteness completeness) {
+public record StopCheck(
+        NodeRegistry nodes, TabletDirectory tablets, HeartbeatTracker heartbeats, ReplicaCompleteness completeness) {
     public CountTabletsAtRisk.Response countTabletsAtRisk(List<String> nodeNames) {
         List<NodeId> stoppingIds = nodeNames.stream()
                 .map(name -> nodes.getNodeByName(name).getId())
@@ -19,8 +22,7 @@ public record StopCheck(NodeRegistry nodes, TabletDirectory tablets, ReplicaComp
         List<TabletState> tabletsAtRisk = stoppingIds.stream()
                 .flatMap(nodeId -> tablets.getNodeTablets(nodeId).stream())
                 .distinct()
-                .filter(tablet ->
-                        !tablet.getPartition().isDropped() && !hasMajority(tablet.getPlacement(), stoppingIds))
+                .filter(tablet -> !tablet.getPartition().isDropped() && isAtRisk(tablet.getPlacement(), stoppingIds))
                 .toList();
         return new CountTabletsAtRisk.Response(
                 tabletsAtRisk.size(),
@@ -30,10 +32,23 @@ public record StopCheck(NodeRegistry nodes, TabletDirectory tablets, ReplicaComp
                         .toList());
     }
 
-    private boolean hasMajority(TabletPlacement placement, List<NodeId> stoppingIds) {
+    /// If full disks block loads already, a stop does no further harm, and may be needed to add a disk.
+    private boolean isAtRisk(TabletPlacement placement, List<NodeId> stoppingIds) {
+        Predicate<NodeId> remains = nodeId -> !stoppingIds.contains(nodeId);
+        return !hasMajority(
+                placement, hasMajority(placement, this::acceptsLoads) ? remains.and(this::acceptsLoads) : remains);
+    }
+
+    private boolean acceptsLoads(NodeId nodeId) {
+        return heartbeats
+                .findReport(nodeId)
+                .filter(report -> report.getHeartbeat().refusesLoads())
+                .isEmpty();
+    }
+
+    private boolean hasMajority(TabletPlacement placement, Predicate<NodeId> filter) {
         return placement.getCurrentNodeIds().stream()
-                        .filter(nodeId ->
-                                !stoppingIds.contains(nodeId) && completeness.isComplete(nodeId, placement.tabletId()))
+                        .filter(nodeId -> filter.test(nodeId) && completeness.isComplete(nodeId, placement.tabletId()))
                         .count()
                 >= placement.getMajorityCount();
     }

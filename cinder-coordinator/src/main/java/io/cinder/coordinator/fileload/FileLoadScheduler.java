@@ -4,6 +4,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.CommandBatcher;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRegistry;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.rpc.Rpc;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /// Shares the nodes' task slots among the running jobs, during one leader term. Confined to the event loop.
 ///
@@ -31,12 +33,14 @@ public final class FileLoadScheduler implements LeaderTask {
             Rpc rpc,
             CommandBatcher batcher,
             NodeRegistry nodes,
+            ToLongFunction<NodeId> pendingLossCounts,
             CatalogState catalog,
             FileLoadJobs jobs) {
         context = new SchedulerContext(
                 environment.scheduler(),
                 batcher,
                 nodes,
+                pendingLossCounts,
                 catalog,
                 new TaskDispatcher(environment, rpc, nodes),
                 this::startTasks);

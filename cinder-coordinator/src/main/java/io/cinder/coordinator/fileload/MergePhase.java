@@ -52,7 +52,8 @@ final class MergePhase {
     /// Applies until a completed task shows how long one should take.
     private static final long FIRST_TASK_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-    record Assignment(NodeRecord node, FileTask.MergeTablets task) {}
+    /// @param lossCount what the node had reported before the task, so that any later loss voids its result
+    record Assignment(NodeRecord node, long lossCount, FileTask.MergeTablets task) {}
 
     private record ReplicaKey(NodeIncarnation node, TabletId tabletId) {}
 
@@ -66,7 +67,10 @@ final class MergePhase {
     private final long startNanos;
     private final Map<TabletId, TabletManifest> manifests = new HashMap<>();
     private final Map<ReplicaKey, Long> startNanosByMergingReplica = new HashMap<>();
-    private final Set<ReplicaKey> mergedReplicas = new HashSet<>();
+
+    /// The values are the loss counts of the assignments.
+    private final Map<ReplicaKey, Long> mergedReplicas = new HashMap<>();
+
     private final Map<NodeId, Deque<QueuedTablet>> queues = new TreeMap<>();
 
     /// The stripes that take the rows of each partition, also if another is added meanwhile.
@@ -102,6 +106,10 @@ final class MergePhase {
     /// With a quorum, the commit still waits for healthy replicas, which would otherwise need repair before
     /// they could serve queries. It waits at most half as long as the quorum took.
     boolean planMerges(List<PartitionState> partitions) {
+        mergedReplicas
+                .entrySet()
+                .removeIf(entry ->
+                        entry.getValue() != getLossCount(entry.getKey().node().nodeId()));
         queues.clear();
         assignedTabletIds.clear();
         tablets = partitions.stream()
@@ -114,7 +122,7 @@ final class MergePhase {
             Map<Boolean, List<ReplicaKey>> replicasByMerged =
                     context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
                             .map(node -> new ReplicaKey(node, tablet.getId()))
-                            .collect(Collectors.partitioningBy(mergedReplicas::contains));
+                            .collect(Collectors.partitioningBy(mergedReplicas::containsKey));
             List<ReplicaKey> merged = requireNonNull(replicasByMerged.get(true));
             List<ReplicaKey> unmerged = requireNonNull(replicasByMerged.get(false));
             queueTablet(tablet, merged, unmerged);
@@ -161,7 +169,7 @@ final class MergePhase {
             TabletManifest first = manifests.computeIfAbsent(manifest.tabletId(), _ -> manifest);
             checkAgreement(
                     first.equals(manifest), "Two replicas merged the same pieces into %s and %s", first, manifest);
-            mergedReplicas.add(new ReplicaKey(node, manifest.tabletId()));
+            mergedReplicas.put(new ReplicaKey(node, manifest.tabletId()), assignment.lossCount());
         }
     }
 
@@ -171,7 +179,7 @@ final class MergePhase {
                 .anyMatch(tablet ->
                         context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
                                         .filter(node -> !nodeIds.contains(node.nodeId())
-                                                || mergedReplicas.contains(new ReplicaKey(node, tablet.getId())))
+                                                || mergedReplicas.containsKey(new ReplicaKey(node, tablet.getId())))
                                         .count()
                                 < tablet.getPlacement().getMajorityCount());
     }
@@ -184,7 +192,7 @@ final class MergePhase {
             TabletManifest manifest = requireNonNull(manifests.get(tablet.getId()));
             if (manifest.rowCount() > 0) {
                 context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
-                        .filter(node -> mergedReplicas.contains(new ReplicaKey(node, tablet.getId())))
+                        .filter(node -> mergedReplicas.containsKey(new ReplicaKey(node, tablet.getId())))
                         .forEach(node -> partIndexes
                                 .computeIfAbsent(node, _ -> new BitSet())
                                 .set(parts.size()));
@@ -283,6 +291,10 @@ final class MergePhase {
         return taskStartNanos != null && context.scheduler().getNanoTime() - taskStartNanos < timeoutNanos;
     }
 
+    private long getLossCount(NodeId nodeId) {
+        return context.pendingLossCounts().applyAsLong(nodeId);
+    }
+
     private boolean isHealthy(ReplicaKey replica) {
         return context.dispatcher()
                 .isHealthy(context.nodes().getNode(replica.node().nodeId()));
@@ -311,6 +323,7 @@ final class MergePhase {
                 .toList();
         return new Assignment(
                 node,
+                getLossCount(node.getId()),
                 new FileTask.MergeTablets(
                         job.getId(), revision, job.getDefinition().table().getSchema(), partitionKey, buckets, splits));
     }

@@ -42,6 +42,13 @@ public final class HeartbeatTracker {
                 .filter(report -> nodes.isCurrent(report.getHeartbeat().incarnation()));
     }
 
+    /// Returns a count whose change voids the node's earlier confirmations of pending parts.
+    public long getPendingLossCount(NodeId nodeId) {
+        return findReport(nodeId)
+                .map(report -> report.getHeartbeat().pendingLossCount())
+                .orElse(0L);
+    }
+
     /// Like [#findReport], but returns nothing for a node that is silent at `logTimeMillis`.
     public Optional<NodeReport> findRecentReport(NodeId nodeId, long logTimeMillis) {
         return findReport(nodeId)

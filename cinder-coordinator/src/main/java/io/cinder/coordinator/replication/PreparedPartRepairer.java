@@ -171,7 +171,7 @@ public final class PreparedPartRepairer implements LeaderTask {
         }
         Prepare request = queue.remove();
         TransactionId id = request.transactionId();
-        long lossCount = getLossCount(node.getId());
+        long lossCount = heartbeats.getPendingLossCount(node.getId());
         running.add(id);
         Futures.addCallback(
                 rpc.call(node.descriptor().address(), request, REQUEST_TIMEOUT)
@@ -192,14 +192,11 @@ public final class PreparedPartRepairer implements LeaderTask {
 
     private boolean isConfirmed(TransactionId id, NodeId nodeId, TabletId tabletId) {
         return confirmations.containsEntry(
-                id, new Confirmation(nodes.getNode(nodeId).descriptor().incarnation(), getLossCount(nodeId), tabletId));
-    }
-
-    private long getLossCount(NodeId nodeId) {
-        return heartbeats
-                .findReport(nodeId)
-                .map(report -> report.getHeartbeat().pendingLossCount())
-                .orElse(0L);
+                id,
+                new Confirmation(
+                        nodes.getNode(nodeId).descriptor().incarnation(),
+                        heartbeats.getPendingLossCount(nodeId),
+                        tabletId));
     }
 
     private TabletState getTablet(TabletId tabletId) {
