@@ -146,7 +146,10 @@ final class ServerProcess {
     /// Exits without stop actions, which would run on state that may be inconsistent.
     static void haltProcess(Throwable failure) {
         try {
-            LOG.error("Halting the process", failure);
+            LOG.error(
+                    "Halting the process{}",
+                    failure instanceof CinderException cause ? ": " + cause.getCode() : "",
+                    failure);
         } finally {
             Runtime.getRuntime().halt(1);
         }
@@ -165,7 +168,8 @@ final class ServerProcess {
             if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOG.error("Cannot start {}", options.name, failure);
             }
-            throw error;
+            // The command line prints only the message.
+            throw new CinderException(error.getCode(), "%s (%s)".formatted(error.getMessage(), error.getCode()), error);
         }
     }
 

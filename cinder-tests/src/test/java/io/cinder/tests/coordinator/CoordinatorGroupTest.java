@@ -124,6 +124,7 @@ class CoordinatorGroupTest {
         coordinator.launch();
         LocalProcess node = cluster.getNodes().getFirst();
         waitForLogText(node, "they run on old data directories");
+        waitForLogText(node, "IDENTITY_MISMATCH");
         Waits.waitUntil("the node exits", TestCluster.TIMEOUT, () -> !node.isRunning());
     }
 
