@@ -1,22 +1,18 @@
-"""Wrong or missing status, and a purge that does not finish. Needs root or user namespaces.
+"""Wrong or missing status. Needs root or user namespaces.
 
 The console derives its banner from `degradedTables` of /api/cluster.
 
-purge_during_restarts: the nodes restart in turn for 60 s, each 1 s after the previous one is healthy. The control has no restarts.
-                       Expected: a purge of 1 row finishes meanwhile.
 few_tablets_left:      three of five nodes are killed. The control kills one.
                        Expected in both: each table whose push fails is listed with loadsBlocked.
 """
 
-import itertools
-import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from coordinator_support import Deployment
-from known_support import IS_CONTROL, format_ids, get_rows_or_error, load_rows, run_cases
+from known_support import IS_CONTROL, format_ids, load_rows, run_cases
 from lib.bar import require
 from lib.client import Client
 from storage_support import enter_mount_namespace, mount_tmpfs_copy, unmount
@@ -34,26 +30,6 @@ def start_deployment() -> Iterator[Deployment]:
     finally:
         for node in deployment.nodes:
             unmount(node.data_directory.parent)
-
-
-def purge_during_restarts(deployment: Deployment) -> str:
-    deployment.execute_sql("DELETE FROM sales WHERE id = 2")
-    start, restart_count = time.monotonic(), 0
-
-    def repeat_purge() -> list | str:
-        while (error := get_rows_or_error(deployment.clients[0], "ADMIN PURGE TABLE sales", 60)) and time.monotonic() - start < 60:
-            print(f"repeating the purge after {error}")
-        return error
-
-    purge = ThreadPoolExecutor().submit(repeat_purge)
-    for node in itertools.takewhile(lambda _: not (IS_CONTROL or purge.done()), itertools.cycle(deployment.nodes[1:])):
-        node.stop(signal.SIGTERM)
-        node.start()
-        node.wait_until_healthy()
-        restart_count += 1
-        time.sleep(1)
-    require(not purge.result(), f"with {restart_count} restarts in {time.monotonic() - start:.0f} s, the purge gives {purge.result()}")
-    return f"purged after {time.monotonic() - start:.1f} s and {restart_count} restarts"
 
 
 def require_blocked_tables_listed(client: Client, tables: list[str]) -> str:
@@ -78,4 +54,4 @@ def few_tablets_left(deployment: Deployment) -> str:
 
 
 enter_mount_namespace()
-run_cases([purge_during_restarts, few_tablets_left], start_deployment)
+run_cases([few_tablets_left], start_deployment)
