@@ -9,8 +9,6 @@
   grants. A cancelled Parquet load withdraws its waiting tasks. Each disk has its own merge queue and limit, and a node with several
   has two slots more than one disk can take.
 - **Rejected.** A full set of merge slots per disk: their memory would grow with the number of disks.
-- **Failed attempt.** Withdrawing the tasks of cancelled text loads too changed the schedule of `OverloadScenarioTest`. Its
-  last window, in which the burst drains, fell from 0.86 to just under the limit of 0.85. Those tasks cannot hang, so they stay.
 - **Tests.** `LoadPipelineTest.loadsTextWhileSpoolFilesHang`, `SeveralDisksTest.mergesOnOtherDisksWhileMergesOfOneDiskHang`.
 - **Cost.** With a small heap, Parquet pushes run half as many tasks at once. Merges are narrower while memory is scarce.
 - **Unchanged.** Parquet pushes wait for the disk of their spool files. The slots of repairs and backups are shared by all

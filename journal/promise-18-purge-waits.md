@@ -28,3 +28,7 @@ on. The deletion of rejected rows waits for absent nodes.
 
 **Cost.** One checkpoint per pass, and up to 64 pass IDs in each. Each node must stay up for one pass, and the node of the
 statement for all of them. A restart of a node of release 0.2.0 still voids the passes.
+
+**A changed test.** Two more bytes per checkpoint shifted the schedule of `OverloadScenarioTest`, whose last window fell from 0.86
+to just under its limit of 0.85. The burst ran out in that window, with rows for only 0.90. Extra batches now keep the control's
+number of gateways busy until the burst ends. The limit, the windows, the seed and the bound on the burst's duration are the same.

@@ -64,16 +64,20 @@ final class OverloadScenario {
         return rowCount * WINDOW.toNanos() / (simulation.getNanoTime() - startNanos);
     }
 
-    /// Every window at whose end gateways still wait must confirm nearly as many rows as the control.
+    /// Every window at whose end gateways still wait must confirm nearly as many rows as the control. The
+    /// offered load never falls below that of the control, and the extra batches must not prolong the burst.
     private void checkProgress(double controlRowCount) {
         workload.startGateways(BURST_BATCH_COUNT, BURST_BATCH_COUNT);
-        long previousRowCount = workload.getUnconfirmedRowCount();
-        while (!simulation.tryRunUntil(this::isConfirmed, WINDOW)) {
-            double goodputRatio = (previousRowCount - workload.getUnconfirmedRowCount()) / controlRowCount;
-            previousRowCount = workload.getUnconfirmedRowCount();
-            String state = "goodputRatio=%.2f with unconfirmedRowCount=%d".formatted(goodputRatio, previousRowCount);
+        workload.setMinGatewayCount(CONTROL_GATEWAY_COUNT);
+        double maxWindowCount = workload.getUnconfirmedRowCount() / (MIN_GOODPUT_RATIO * controlRowCount);
+        long previousRowCount = workload.getConfirmedRowCount();
+        for (int windowCount = 1; !simulation.tryRunUntil(this::isConfirmed, WINDOW); windowCount++) {
+            double goodputRatio = (workload.getConfirmedRowCount() - previousRowCount) / controlRowCount;
+            previousRowCount = workload.getConfirmedRowCount();
+            String state = "goodputRatio=%.2f with unconfirmedRowCount=%d"
+                    .formatted(goodputRatio, workload.getUnconfirmedRowCount());
             LOG.info("A window of the burst has {}", state);
-            if (goodputRatio < MIN_GOODPUT_RATIO) {
+            if (goodputRatio < MIN_GOODPUT_RATIO || windowCount > maxWindowCount) {
                 throw new PromiseViolation(Promise.PROGRESS, "%s: %s".formatted(simulation, state));
             }
         }

@@ -24,6 +24,9 @@ public final class BacklogWorkload {
     private final Queue<Payload> unsentPayloads = new ArrayDeque<>();
     private int payloadCount;
     private long unconfirmedRowCount;
+    private long confirmedRowCount;
+    private int activeGatewayCount;
+    private int minGatewayCount;
 
     public BacklogWorkload(SimulatedCluster cluster, int batchCount) {
         this.cluster = cluster;
@@ -58,17 +61,37 @@ public final class BacklogWorkload {
         return unconfirmedRowCount;
     }
 
+    /// Keeps `gatewayCount` gateways busy with extra batches while any of [#startGateways] is unconfirmed.
+    public void setMinGatewayCount(int gatewayCount) {
+        minGatewayCount = gatewayCount;
+    }
+
+    /// Includes the extra batches.
+    public long getConfirmedRowCount() {
+        return confirmedRowCount;
+    }
+
     private void pushNextPayload() {
         Payload payload = unsentPayloads.poll();
         if (payload != null) {
-            Futures.addCallback(
-                    new BlindGateway(cluster, table, payload).start(),
-                    cluster.getClientScheduler(),
-                    _ -> {
-                        unconfirmedRowCount -= payload.rowCount();
-                        pushNextPayload();
-                    },
-                    Workload::failSimulation);
+            pushPayload(payload, /* isExtra= */ false);
+        } else if (unconfirmedRowCount > 0 && activeGatewayCount < minGatewayCount) {
+            int rowCount = rowCounts[payloadCount % rowCounts.length];
+            pushPayload(new Payload(2L * payloadCount++, rowCount), /* isExtra= */ true);
         }
+    }
+
+    private void pushPayload(Payload payload, boolean isExtra) {
+        activeGatewayCount++;
+        Futures.addCallback(
+                new BlindGateway(cluster, table, payload).start(),
+                cluster.getClientScheduler(),
+                _ -> {
+                    activeGatewayCount--;
+                    confirmedRowCount += payload.rowCount();
+                    unconfirmedRowCount -= isExtra ? 0 : payload.rowCount();
+                    pushNextPayload();
+                },
+                Workload::failSimulation);
     }
 }
